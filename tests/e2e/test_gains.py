@@ -158,7 +158,7 @@ def test_a_bad_question_is_refused(cluster, query, status, words):
     assert given == status and words in error["reason"]
 
 
-def test_a_misprint_and_its_correction_cancel_wherever_a_range_is_cut(tmp_path):
+def test_a_misprint_and_its_correction_cancel(tmp_path):
     """Each book holds one name. `late` is corrected across a gap, and `never` too late."""
     prices = pd.DataFrame(100.0, pd.RangeIndex(START, START + 400), [
         "low", "high", "twice", "near", "late", "never"])
@@ -178,7 +178,27 @@ def test_a_misprint_and_its_correction_cancel_wherever_a_range_is_cut(tmp_path):
 
         assert list(gained(0, 400)) == pytest.approx([0, 0, 0, -20_202, 0, 500_000], abs=1)
         assert gained(0, 11)["low"] == pytest.approx(-900_000, abs=1)
-        assert list(gained(0, 11) + gained(11, 400)) == pytest.approx(list(gained(0, 400)))
+        assert gained(11, 400)["never"] == pytest.approx(1_000_000, abs=1)
+
+
+def test_only_what_was_held_at_a_jump_cancels_as_that_is_undone(tmp_path):
+    prices = pd.DataFrame(100.0, pd.RangeIndex(START, START + 200), ["UP", "DOWN", "OTHER"])
+    prices.iloc[10:130, :2] = [250, 40]
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as running:
+        def feed(rows):
+            running.run("feed", write_quotes(tmp_path / "quotes.csv", prices.iloc[:rows]))
+            wait_for(lambda: running.get(f"/v1/results/{START + rows}")[0] == 200)
+
+        wait_for(lambda: running.get("/v1/cluster")[0] == 200)
+        put(running, "books/UP", {"positions": {"OTHER": 1}})
+        put(running, "books/DOWN", {"positions": {"DOWN": 4e5}})
+        feed(60)
+        for name in "UP", "DOWN":
+            put(running, f"books/{name}", {"positions": {name: 1e6}}, "PATCH")
+        feed(200)
+        for since, down in (0, 900_000), (60, 1_500_000):
+            books = get(running, f"/v1/pnl?from={START + since}&to={START + 200}")["books"]
+            assert {it["name"]: round(it["gain"]) for it in books} == {"UP": -600_000, "DOWN": down}
 
 
 def test_live_alerts_equal_the_replays_and_the_apis_figures(tmp_path):

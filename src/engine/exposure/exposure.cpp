@@ -83,11 +83,12 @@ Positions unmatched(const Positions& positions, const ReturnHistory* history) {
   return found;
 }
 
-void GroupRisks::move_to(const wire::Result& result, HistoryPtr history) {
+void GroupRisks::move_to(const wire::Result& result, HistoryPtr history, Factors factors) {
   result_ = &result;
   history_ = std::move(history);
   ranks_.clear();
-  factors_.assign(result.groups_size(), std::nullopt);
+  factors_ = factors ? std::move(factors) : std::make_shared<Factors::element_type>();
+  factors_->resize(result.groups_size());
   absl::erase_if(series_, [&](const auto& each) {
     return std::ranges::count(result.groups(), each.first, &wire::Group::id) == 0;
   });
@@ -105,7 +106,7 @@ std::optional<std::size_t> GroupRisks::rank_of(std::uint64_t key) {
 }
 
 std::vector<Stake> GroupRisks::stakes(const Positions& positions) {
-  std::vector<Stake> stakes(factors_.size());
+  std::vector<Stake> stakes(factors_->size());
   for (const Position& position : positions) {
     if (const auto rank = rank_of(position.key)) stakes[*rank].add(position);
   }
@@ -118,9 +119,9 @@ double GroupRisks::gain_per_sd(std::size_t rank, std::span<const double> gains) 
 }
 
 const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
-  if (factors_[rank]) return *factors_[rank];
-  Factor& factor =
-      factors_[rank].emplace(Factor{.weights = std::vector<double>(history_->length())});
+  std::optional<Factor>& known = (*factors_)[rank];
+  if (known) return *known;
+  Factor& factor = known.emplace(Factor{.weights = std::vector<double>(history_->length())});
   const wire::Group& group = result_->groups(static_cast<int>(rank));
   const std::size_t length = std::min<std::size_t>(result_->window(), history_->length());
   const std::size_t horizon = result_->horizon();

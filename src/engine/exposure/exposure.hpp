@@ -40,9 +40,18 @@ Positions unmatched(const Positions& positions, const ReturnHistory* history);
 /// The groups of one view's results, one result at a time.
 class GroupRisks {
  public:
+  struct Factor {
+    Deviation deviation;
+    /// By place of the history: what a gain there adds to gain_per_sd().
+    std::vector<double> weights;
+  };
+  /// By rank, those that have been worked out for one result.
+  using Factors = std::shared_ptr<std::vector<std::optional<Factor>>>;
+
   /// The result is borrowed until the next. `history` is of its version, or else null, and then
-  /// deviation() and gain_per_sd() may not be asked.
-  void move_to(const wire::Result& result, HistoryPtr history);
+  /// deviation() and gain_per_sd() may not be asked. Those who read the same result may share
+  /// `factors`.
+  void move_to(const wire::Result& result, HistoryPtr history, Factors factors = nullptr);
 
   /// Of the group that has this instrument.
   std::optional<std::size_t> rank_of(std::uint64_t key);
@@ -60,19 +69,13 @@ class GroupRisks {
   }
 
  private:
-  struct Factor {
-    Deviation deviation;
-    /// By place of the history: what a gain there adds to gain_per_sd().
-    std::vector<double> weights;
-  };
-
   const Factor& factor(std::size_t rank);
 
   const wire::Result* result_ = nullptr;
   HistoryPtr history_;
   /// These two are filled in as they are needed.
   absl::flat_hash_map<std::uint64_t, std::size_t> ranks_;
-  std::vector<std::optional<Factor>> factors_;
+  Factors factors_;
   /// By a group's id, of one unit in each member.
   absl::flat_hash_map<std::uint64_t, GainSeries> series_;
 };

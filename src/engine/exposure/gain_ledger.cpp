@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
+#include <utility>
 
 namespace comove::risk {
 namespace {
@@ -25,6 +26,21 @@ void GainLedger::take(const wire::Step& step) {
     totals_[number].all += moves->changes[number].size();
     totals_[number].gaps += moves->changes[number].gap();
   }
+  for (const AccountPtr& account : std::exchange(unbegun_, {})) account->first_ = last_;
+  if (moves->undoings.empty()) return;
+  for (const AccountPtr& account : accounts_) undo(*account, *moves);
+}
+
+void GainLedger::undo(Account& account, const StepMoves& moves) {
+  moves.for_each_undone(account.holdings_, [&](Account::Holding& holding, const Undoing& undoing) {
+    if (undoing.jumped_at < account.first_) return;
+    Account::AtJump& then = account.at_jumps_[holding.key];
+    const double kept =
+        common_part(holding.value, then.version == undoing.jumped_at ? then.value : holding.value);
+    holding.basis -= kept * undoing.extra;
+    if (undoing.is_gap) account.gap_basis_ -= kept * undoing.extra;
+    then = {moves.version, holding.value - kept};
+  });
 }
 
 void GainLedger::mark(Version next) {
@@ -47,12 +63,17 @@ void GainLedger::open(const AccountPtr& account, const Positions& positions) {
   }
   shift(*account, 1);
   accounts_.push_back(account);
+  unbegun_.push_back(account);
 }
 
 void GainLedger::trade(Account& account, std::uint64_t key, double value) {
   auto holding = std::ranges::lower_bound(account.holdings_, key, {}, &Account::Holding::key);
   if (holding == account.holdings_.end() || holding->key != key) {
     holding = account.holdings_.insert(holding, {key});
+  }
+  if (const std::optional<Version> jump = reader_.jump_of(key)) {
+    Account::AtJump& then = account.at_jumps_[key];
+    if (then.version != *jump) then = {*jump, holding->value};
   }
   holding->number = numbering_->of(key);
   const Total& total = totals_[holding->number];
@@ -73,6 +94,7 @@ void GainLedger::absorb(GainLedger& other) {
   for (const AccountPtr& account : other.accounts_) shift(*account, 1);
   std::ranges::move(other.accounts_, std::back_inserter(accounts_));
   other.accounts_.clear();
+  std::ranges::copy(std::exchange(other.unbegun_, {}), std::back_inserter(unbegun_));
 }
 
 void GainLedger::look_up(Account& account) const {

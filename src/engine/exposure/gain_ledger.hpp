@@ -5,6 +5,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -40,7 +41,17 @@ class Account {
     std::uint32_t number = 0;
   };
 
+  /// The part of a position that has counted the jump of that version in full.
+  struct AtJump {
+    Version version;
+    double value = 0;
+  };
+
   std::chrono::seconds period_;
+  /// Of its first step.
+  Version first_ = Version::max();
+  /// By key, where that may differ from the present value.
+  std::map<std::uint64_t, AtJump> at_jumps_;
   /// In rising order of key. One that has been sold stays.
   std::vector<Holding> holdings_;
   /// As `basis`, for the gaps of all together.
@@ -100,6 +111,7 @@ class GainLedger {
   /// Makes the accounts independent of the totals and the numbering.
   void settle();
   void mark(Version next);
+  static void undo(Account& account, const StepMoves& moves);
 
   MoveReader reader_;
   std::shared_ptr<const Numbering> numbering_ = std::make_shared<Numbering>();
@@ -108,6 +120,8 @@ class GainLedger {
   /// By key, of those held that an earlier numbering knew.
   absl::flat_hash_map<std::uint64_t, std::string> symbols_;
   std::vector<AccountPtr> accounts_;
+  /// Those that have had no step.
+  std::vector<AccountPtr> unbegun_;
   Version last_;
 };
 

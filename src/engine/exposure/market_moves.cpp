@@ -23,6 +23,10 @@ std::int32_t of_earlier_price(double change) {
   return static_cast<std::int32_t>(std::lround(std::min(change / earlier, kLargestChange)));
 }
 
+std::int32_t counted(std::int32_t size, bool is_gap) {
+  return is_gap || std::abs(size) > kReturnLimit ? of_earlier_price(size) : size;
+}
+
 /// The return from the price before one to that after the other.
 double joined(double first, double second) {
   const double limit = kWholeReturnLimit;
@@ -31,24 +35,25 @@ double joined(double first, double second) {
 
 }  // namespace
 
-std::int32_t MoveReader::worth(std::uint64_t key, std::int32_t size, bool is_gap, Version version) {
-  if (const auto jump = jumps_.empty() ? jumps_.end() : jumps_.find(key); jump != jumps_.end()) {
-    const std::int32_t first = jump->second.size;
-    const double left = joined(first, size);
-    if (std::abs(left) <= std::min<double>(kReturnLimit, std::abs(first) / 2.0)) {
-      jumps_.erase(jump);
-      return static_cast<std::int32_t>(std::lround(left)) - of_earlier_price(first);
+std::optional<Undoing> MoveReader::follow_jumps(std::uint64_t key, std::int32_t size, bool is_gap,
+                                                Version version) {
+  std::optional<Undoing> undoing;
+  if (const auto found = jumps_.find(key); found != jumps_.end()) {
+    const Jump jump = found->second;
+    const double left = joined(jump.size, size);
+    if (std::abs(left) <= std::min<double>(kReturnLimit, std::abs(jump.size) / 2.0)) {
+      const double extra = std::round(left) - of_earlier_price(jump.size) - counted(size, is_gap);
+      undoing = {jump.version, extra, is_gap};
+      jumps_.erase(found);
     }
   }
-  const bool is_jump = std::abs(size) > kReturnLimit;
-  if (is_jump) jumps_[key] = {version, size};
-  return is_jump || is_gap ? of_earlier_price(size) : size;
+  if (std::abs(size) > kReturnLimit) jumps_[key] = {version, size};
+  return undoing;
 }
 
-void MoveReader::absorb(const MoveReader& other) {
-  if (other.first_ >= first_) return;
-  first_ = other.first_;
-  jumps_ = other.jumps_;
+std::optional<Version> MoveReader::jump_of(std::uint64_t key) const {
+  const auto found = jumps_.find(key);
+  return found != jumps_.end() ? std::optional{found->second.version} : std::nullopt;
 }
 
 MovesPtr MoveReader::take(const wire::Step& step) {
@@ -59,13 +64,17 @@ MovesPtr MoveReader::take(const wire::Step& step) {
     for (Slot& slot : slots_) slot.number = 0;
   }
   const Version version = to_version(step.version());
-  first_ = std::min(first_, version);
-  const Version oldest = version - undoing_time(wire::step_of(step.settings()));
+  const Version oldest = version - std::max(kUndoingTime, wire::step_of(step.settings()));
   absl::erase_if(jumps_, [&](const auto& each) { return each.second.version < oldest; });
+  absl::flat_hash_map<std::uint64_t, Undoing> undoings;
   std::vector<Change> changes(numbering_->keys.size());
   const auto note = [&](std::uint32_t at, std::int32_t size, bool is_gap) {
     if (at >= changes.size()) changes.resize(at + 1);
-    changes[at] = {size != 0 ? worth(numbering_->keys[at], size, is_gap, version) : 0, is_gap};
+    changes[at] = {counted(size, is_gap), is_gap};
+    // A smaller change cannot take back half of a jump.
+    if (std::abs(size) < kReturnLimit / 4) return;
+    const std::uint64_t key = numbering_->keys[at];
+    if (const auto undoing = follow_jumps(key, size, is_gap, version)) undoings[key] = *undoing;
   };
   for (int i = 0; Slot & slot : slots_) {
     const std::int32_t size = step.returns(i++);
@@ -84,9 +93,9 @@ MovesPtr MoveReader::take(const wire::Step& step) {
   is_shared_ = true;
   if (last_change_ == Version{}) last_change_ = version;
   const bool is_usual = step.usual().size() > 0 && step.usual().days() > 0;
-  auto moves = std::make_shared<const StepMoves>(
-      StepMoves{version, last_change_, is_usual ? step.usual().usual_size() : 0,
-                is_usual ? step.usual().days() : 0, numbering_, std::move(changes)});
+  auto moves = std::make_shared<const StepMoves>(StepMoves{
+      version, last_change_, is_usual ? step.usual().usual_size() : 0,
+      is_usual ? step.usual().days() : 0, numbering_, std::move(changes), std::move(undoings)});
   if (std::ranges::any_of(moves->changes, &Change::size)) last_change_ = version;
   return moves;
 }

@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,8 +38,7 @@ struct Numbering {
 };
 
 /// An instrument's one-step return or else its gap, which no step has both of. A gap, and a return
-/// beyond kReturnLimit, is a share of the earlier price here, and not of the two prices' mean. One
-/// that undoes a jump takes back what that counted for.
+/// beyond kReturnLimit, is a share of the earlier price here, and not of the two prices' mean.
 class Change {
  public:
   Change() = default;
@@ -51,6 +51,21 @@ class Change {
  private:
   std::int32_t bits_ = 0;
 };
+
+/// A change that takes a price back from a jump, which is a change beyond kReturnLimit.
+struct Undoing {
+  Version jumped_at;
+  /// What it counts for beyond its Change, for a value that has counted the jump in full.
+  double extra = 0;
+  bool is_gap = false;
+};
+/// How long after a jump a change can undo it, unless a step is longer.
+inline constexpr std::chrono::seconds kUndoingTime = 5min;
+
+/// What two values of one position have in common.
+inline double common_part(double one, double other) {
+  return one > 0 ? std::clamp(other, 0.0, one) : std::clamp(other, one, 0.0);
+}
 
 /// The changes of one step, whether or not it takes a place in a window. None is clamped.
 struct StepMoves {
@@ -66,14 +81,25 @@ struct StepMoves {
   std::shared_ptr<const Numbering> numbering;
   /// By number.
   std::vector<Change> changes;
+  /// By key.
+  absl::flat_hash_map<std::uint64_t, Undoing> undoings;
+
+  /// Calls `visit(position, undoing)` for those that have one. They are in rising order of key.
+  void for_each_undone(auto& positions, const auto& visit) const {
+    if (undoings.size() * 8 > positions.size()) {
+      for (auto& position : positions) {
+        const auto found = undoings.find(position.key);
+        if (found != undoings.end()) visit(position, found->second);
+      }
+      return;
+    }
+    for (const auto& [key, undoing] : undoings) {
+      const auto key_of = [](const auto& position) { return position.key; };
+      for (auto& it : std::ranges::equal_range(positions, key, {}, key_of)) visit(it, undoing);
+    }
+  }
 };
 using MovesPtr = std::shared_ptr<const StepMoves>;
-
-/// How long after a jump a change can undo it. A reader starts this much before what it is to
-/// count.
-inline std::chrono::seconds undoing_time(std::chrono::seconds step) {
-  return std::max<std::chrono::seconds>(5min, step);
-}
 
 /// Follows a chain of steps.
 class MoveReader {
@@ -82,11 +108,12 @@ class MoveReader {
   /// step is malformed.
   MovesPtr take(const wire::Step& step);
 
-  /// Learns what a reader that has come as far knows of the time before our first step.
-  void absorb(const MoveReader& other);
+  /// The version of the instrument's last jump, while that can be undone.
+  std::optional<Version> jump_of(std::uint64_t key) const;
+  /// Learns the jumps that a reader which has come as far has seen before our first step.
+  void absorb(const MoveReader& other) { jumps_.insert(other.jumps_.begin(), other.jumps_.end()); }
 
  private:
-  /// A change beyond kReturnLimit that has not been undone.
   struct Jump {
     Version version;
     std::int32_t size = 0;
@@ -99,15 +126,14 @@ class MoveReader {
 
   void follow_slots(const wire::Step& step);
   std::uint32_t number(const std::string& symbol);
-  /// What that return or gap of the instrument counts for.
-  std::int32_t worth(std::uint64_t key, std::int32_t size, bool is_gap, Version version);
+  std::optional<Undoing> follow_jumps(std::uint64_t key, std::int32_t size, bool is_gap,
+                                      Version version);
 
   std::vector<Slot> slots_;
   std::shared_ptr<Numbering> numbering_ = std::make_shared<Numbering>();
   /// Whether a step has the numbering, which therefore must not change.
   bool is_shared_ = false;
   Version last_change_;
-  Version first_ = Version::max();
   /// By key.
   absl::flat_hash_map<std::uint64_t, Jump> jumps_;
 };

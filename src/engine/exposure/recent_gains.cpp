@@ -30,6 +30,14 @@ void add_gain(const Position& position, std::span<const MovesPtr> steps, bool wi
       kReturnUnit * position.value * static_cast<double>(sum);
 }
 
+double value_in(const Positions& positions, std::uint64_t key) {
+  double sum = 0;
+  for (const Position& it : std::ranges::equal_range(positions, key, {}, &Position::key)) {
+    sum += it.value;
+  }
+  return sum;
+}
+
 }  // namespace
 
 bool RecentGains::has(const ReturnHistory& history, const Need& need) const {
@@ -102,6 +110,30 @@ void RecentGains::take(const StepMoves& moves, const PositionsPtr& positions) {
   }
   step.gain = gain;
   step.of_gaps = of_gaps;
+  moves.for_each_undone(*positions, [&](const Position& position, const Undoing& undoing) {
+    if (!step.undone.empty() && step.undone.back().key == position.key) return;
+    const double value = value_in(*positions, position.key);
+    double then = value;
+    for (auto it = steps_.rbegin(); it != steps_.rend() && it->version > undoing.jumped_at; ++it) {
+      then -= value_in(it->changes, position.key);
+    }
+    step.undone.push_back({position.key, undoing, value, then});
+  });
+  std::ranges::sort(step.undone, {}, &Undone::key);
+}
+
+void RecentGains::for_each_extra(Version after, bool with_gaps, const Visit& visit) const {
+  // By key: the version of an undoing, and the part that has not counted that in full.
+  absl::flat_hash_map<std::uint64_t, std::pair<Version, double>> cancelled;
+  for (const Step& step : steps_) {
+    for (const auto& [key, undoing, value, at_jump] : step.undone) {
+      if (undoing.jumped_at <= after) continue;
+      auto& [version, kept] = cancelled[key];
+      kept = common_part(value, at_jump - (version == undoing.jumped_at ? kept : 0));
+      version = step.version;
+      if (with_gaps || !undoing.is_gap) visit(step, key, kept * undoing.extra);
+    }
+  }
 }
 
 void RecentGains::look_up(const std::shared_ptr<const Numbering>& numbering, bool has_traded) {
@@ -122,6 +154,7 @@ double RecentGains::gain(Version after) const {
   for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
     sum += step->gain;
   }
+  for_each_extra(after, true, [&](const Step&, std::uint64_t, double extra) { sum += extra; });
   return kReturnUnit * sum;
 }
 
@@ -138,6 +171,9 @@ std::optional<RecentGains::Measured> RecentGains::measure(Version after) {
     variance += deviation * deviation;
   }
   if (variance == 0) return std::nullopt;
+  for_each_extra(after, false, [&](const Step& step, std::uint64_t, double extra) {
+    if (step.unit_deviation * step.scale > 0) gain += extra;
+  });
   return Measured{kReturnUnit * gain, kReturnUnit * std::sqrt(variance),
                   std::min(moves.back()->days, history_->past()->days())};
 }
@@ -156,6 +192,7 @@ std::optional<RecentGains::Measured> RecentGains::measure_by_window(Version afte
   for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
     gain += step->gain - step->of_gaps;
   }
+  for_each_extra(after, false, [&](const Step&, std::uint64_t, double extra) { gain += extra; });
   return Measured{kReturnUnit * gain, kReturnUnit * deviation};
 }
 
@@ -171,6 +208,11 @@ std::vector<RecentGains::Name> RecentGains::names(Version after, bool with_gaps)
       add_gain({change.key, -change.value}, earlier, with_gaps, by_key);
     }
   }
+  for_each_extra(after, with_gaps, [&](const Step& step, std::uint64_t key, double extra) {
+    const Numbering& numbering = *history_->moves_after(step.version - 1s).front()->numbering;
+    const Name name{key, numbering.symbols[numbering.of(key)]};
+    by_key.try_emplace(key, name).first->second.gain += kReturnUnit * extra;
+  });
   const auto all = std::views::values(by_key);
   return {all.begin(), all.end()};
 }

@@ -1,6 +1,8 @@
 // What a book has gained in its last steps, for rules. See spec/arithmetic.md.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <absl/container/flat_hash_map.h>
 
 #include <cstdint>
@@ -63,6 +65,13 @@ class RecentGains {
   std::vector<Name> names(Version after, bool with_gaps) const;
 
  private:
+  /// A position whose jump is undone, with its values then and at the jump.
+  struct Undone {
+    std::uint64_t key = 0;
+    Undoing undoing;
+    double value = 0;
+    double at_jump = 0;
+  };
   /// Money is in units of kReturnUnit here.
   struct Step {
     Version version;
@@ -74,7 +83,12 @@ class RecentGains {
     double unit_deviation = 0;
     /// What was added to the positions just before it.
     Positions changes;
+    std::vector<Undone> undone;
   };
+  using Visit = absl::FunctionRef<void(const Step&, std::uint64_t key, double extra)>;
+
+  /// What the undoings add, of the jumps after that version.
+  void for_each_extra(Version after, bool with_gaps, const Visit& visit) const;
 
   bool has(const ReturnHistory& history, const Need& need) const;
   bool is_weighed(const ReturnHistory& history, const Need& need) const;

@@ -87,8 +87,10 @@ void ReturnHistory::add_gains(const Holdings& held, std::size_t first,
   if (first == series.size()) return;
   const auto& [columns, values] = held;
   // Each return misses the cache, so they are fetched together and apart from the sum.
-  std::vector<std::int32_t> returns(columns.size());
-  std::vector<double> clamped(columns.size());
+  thread_local std::vector<std::int32_t> returns;
+  thread_local std::vector<double> clamped;
+  returns.resize(columns.size());
+  clamped.resize(columns.size());
   for (std::size_t place = first; place < series.size(); ++place) {
     slices_[place]->read(columns, returns.data());
     vectorised([limit = limit_, in = std::span(returns), out = clamped.data()] {
@@ -110,6 +112,21 @@ absl::flat_hash_map<std::uint64_t, double> ReturnHistory::weighted_sums(
   absl::flat_hash_map<std::uint64_t, double> by_key(index_->columns.bucket_count());
   for (const auto& [key, column] : index_->columns) by_key.emplace(key, sums[index(column)]);
   return by_key;
+}
+
+void GainSeries::start_together(const HistoryPtr& history,
+                                std::span<const std::pair<GainSeries*, PositionsPtr>> all) {
+  for (const auto& [own, positions] : all) {
+    own->history_ = history;
+    own->positions_ = positions;
+    own->held_ = history->holdings(*positions);
+    own->series_.assign(history->length(), 0);
+  }
+  for (std::size_t place = 0; place < history->length(); ++place) {
+    for (const auto& [own, positions] : all) {
+      history->add_gains(own->held_, place, std::span(own->series_).first(place + 1));
+    }
+  }
 }
 
 std::span<const double> GainSeries::follow(const HistoryPtr& history,

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -93,6 +94,11 @@ using HistoryPtr = std::shared_ptr<const ReturnHistory>;
 class GainSeries {
  public:
   std::span<const double> follow(const HistoryPtr& history, const PositionsPtr& positions);
+
+  /// As a first follow() of each. It takes a place at a time for all, which then stays in the
+  /// cache.
+  static void start_together(const HistoryPtr& history,
+                             std::span<const std::pair<GainSeries*, PositionsPtr>> all);
 
  private:
   HistoryPtr history_;

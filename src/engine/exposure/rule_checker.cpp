@@ -81,15 +81,28 @@ bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
 }
 
 void RuleChecker::move_to(const wire::Result& result, std::span<const events::Event> events,
-                          HistoryPtr history) {
+                          HistoryPtr history, GroupRisks::Factors factors) {
   const Version last = std::exchange(version_, to_version(result.version()));
   absl::erase_if(gains_, [&](const auto& each) { return each.second.at() < last; });
   result_ = &result;
   events_ = events;
   history_ = std::move(history);
-  groups_.move_to(result, history_);
+  groups_.move_to(result, history_, std::move(factors));
+  names_.assign(result.groups_size(), {});
   members_.assign(result.groups_size(), {});
   former_books_ = std::exchange(books_, {});
+}
+
+bool RuleChecker::needs_start(const wire::Rule& rule) const {
+  return rule.when() == wire::Rule::SENSITIVITY && !rule.book().empty() && !result_->closed() &&
+         !former_books_.contains(rule.book()) && !books_.contains(rule.book());
+}
+
+void RuleChecker::start(const std::map<std::string, PositionsPtr>& books) {
+  std::vector<std::pair<GainSeries*, PositionsPtr>> all;
+  all.reserve(books.size());
+  for (const auto& [id, positions] : books) all.emplace_back(&books_[id], positions);
+  GainSeries::start_together(history_, all);
 }
 
 std::optional<Version> RuleChecker::past_needed(const wire::Rule& rule,
@@ -164,7 +177,7 @@ std::uint32_t RuleChecker::largest_position(int rank, const Positions& book) {
   return static_cast<std::uint32_t>(std::ranges::max(book, {}, size).key);
 }
 
-wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank) const {
+wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank) {
   const wire::Group& group = result_->groups(rank);
   wire::Alert alert = alert_of(rule, kind, version_);
   alert.set_group(group.id());
@@ -173,7 +186,8 @@ wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind
        group.members() | std::views::take(events::GroupOutline::kSampleMembers)) {
     alert.add_sample(name);
   }
-  alert.set_members(joined(group, most_members_));
+  if (names_[rank].empty()) names_[rank] = joined(group, most_members_);
+  alert.set_members(names_[rank]);
   alert.set_market_neutral(result_->market_neutral());
   return alert;
 }

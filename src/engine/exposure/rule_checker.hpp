@@ -51,7 +51,12 @@ class RuleChecker {
 
   /// As GroupRisks::move_to(). The events are borrowed too.
   void move_to(const wire::Result& result, std::span<const events::Event> events,
-               HistoryPtr history);
+               HistoryPtr history, GroupRisks::Factors factors = nullptr);
+
+  /// Whether the rule's check has to go over the whole window, as its book is new here.
+  bool needs_start(const wire::Rule& rule) const;
+  /// Does that for many books, by their ids, in a fraction of the time.
+  void start(const std::map<std::string, PositionsPtr>& books);
 
   /// The version from which the rule's book must be known, for its check at the history's.
   std::optional<Version> past_needed(const wire::Rule& rule, const ReturnHistory& history,
@@ -72,7 +77,7 @@ class RuleChecker {
   /// The group of that rank, with all its members for names.
   Breach breach_by(int rank);
   std::uint32_t largest_position(int rank, const Positions& book);
-  wire::Alert alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank) const;
+  wire::Alert alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank);
   Alerts end_causes(const wire::Rule& rule, wire::RuleState& state) const;
 
   Alerts check_limit(const wire::Rule& rule, const std::vector<bool>& concerned,
@@ -93,6 +98,8 @@ class RuleChecker {
   GroupRisks groups_;
   /// By rank, as Breach::members. Each is empty until it is needed.
   std::vector<std::vector<std::uint32_t>> members_;
+  /// The same, as an alert names them.
+  std::vector<std::string> names_;
   /// By id, the books that this result has needed, and those that only the last one has.
   std::map<std::string, GainSeries> books_;
   std::map<std::string, GainSeries> former_books_;

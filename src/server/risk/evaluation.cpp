@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kAskingPeriod = 200ms;
 /// How often the rules of a silent view are looked over.
 constexpr Duration kSilencePeriod = 1s;
+/// So many books read a step's returns from the cache, and take the thread for some 40 ms.
+constexpr std::size_t kStartedTogether = 128;
 
 constexpr std::string_view kSkipped = "skipped";
 constexpr std::string_view kNoSuchView = "no such view";
@@ -113,6 +115,22 @@ void Evaluation::ask_for_books(View& view, const Rules::OfView& rules, Version v
   }
 }
 
+void Evaluation::start_books(const Subject& subject, Version version) {
+  const Rules::OfView& rules = rules_.at(subject.rule.terms.view());
+  std::map<std::string, PositionsPtr> books;
+  auto rule = rules.find(subject.id);
+  for (std::size_t left = 4 * kStartedTogether;
+       left > 0 && rule != rules.end() && books.size() < kStartedTogether; --left, ++rule) {
+    const wire::Rule& terms = rule->second.terms;
+    const HeadPtr head = sources_.books.head_of(terms.book());
+    if (!head || !subject.view.checker.needs_start(terms)) continue;
+    if (const RevisionPtr revision = sources_.books.at(head, version).revision) {
+      books[terms.book()] = {revision, &revision->positions};
+    }
+  }
+  subject.view.checker.start(books);
+}
+
 FoundPast Evaluation::past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
                               const users::Caller& reader, Version version) const {
   const HistoryPtr history =
@@ -132,8 +150,9 @@ Evaluation::Progress Evaluation::check_all(View& view, const Rules::OfView& rule
   read_definition(result.view(), view);
   const HistoryPtr history = sources_.market.history_at(version);
   if (const std::tuple own{version, arrival.at, history}; std::exchange(view.begun, own) != own) {
-    view.checker.move_to(
-        result, arrival.events ? *arrival.events : std::span<const events::Event>{}, history);
+    view.checker.move_to(result,
+                         arrival.events ? *arrival.events : std::span<const events::Event>{},
+                         history, arrival.factors);
     view.next_rule.clear();
   }
   const auto first = rules.lower_bound(view.next_rule);
@@ -246,6 +265,7 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
             found.past.get()};
   }
 
+  if (view.checker.needs_start(terms)) start_books(subject, version);
   wire::RuleState& state = memory.state;
   const std::string before = state.SerializeAsString();
   if (is_part(id) && state.version() != 0 && state.version() <= count(rule.after)) {

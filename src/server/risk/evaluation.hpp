@@ -135,6 +135,8 @@ class Evaluation {
   bool lacks_history(const Rules::OfView& rules, Version version) const;
   bool may_wait_late(const Subject& subject, Version version);
   void ask_for_books(View& view, const Rules::OfView& rules, Version version);
+  /// Has the checker start on the books of this rule and the next few.
+  void start_books(const Subject& subject, Version version);
   /// What a rule on gains needs of its book before that version.
   FoundPast past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
                     const users::Caller& reader, Version version) const;

@@ -58,11 +58,11 @@ void add_up(GainLedger& ledger, std::span<const wire::Step> steps, std::vector<B
 }  // namespace
 
 Gains::Gains(Env& env, const Cluster& cluster, const std::string& name, CatalogClient& catalog,
-             Books& books, const LiveMarket& market, std::function<void()> on_news)
+             Books& books, std::function<Version()> newest, std::function<void()> on_news)
     : env_(env),
       catalog_(catalog),
       books_(books),
-      market_(market),
+      newest_(std::move(newest)),
       on_news_(std::move(on_news)),
       archive_(env, cluster, name),
       timer_(env.every(kTidyPeriod, [this] { tidy_up(); })),
@@ -150,7 +150,6 @@ void Gains::work() {
     if (!pass->at && under_way++ <= kMostUnderWay) {
       pass->at = Version::max();
       for (const auto* entry : pass->entries) pass->at = std::min(*pass->at, entry->first.from);
-      pass->at = std::max(*pass->at - undoing_time(market_.step()), Version{});
     }
     if (!pass->at || pass->reading) continue;
     if (!pass->until && *pass->at < target_of(*pass)) {
@@ -290,7 +289,7 @@ void Gains::hand_over(const PassPtr& pass) {
 void Gains::tidy_up() {
   notice_rewinds();
   if (entries_.empty()) return;
-  const Version newest = market_.newest() ? market_.newest()->version() : Version{};
+  const Version newest = newest_();
   const auto is_daily = [&](const Key& key) {
     return key.to == kLive && key.held == 0 && key.period == 1min && may_start_a_day(key.from);
   };

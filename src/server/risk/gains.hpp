@@ -16,7 +16,6 @@
 #include "client/catalog_client.hpp"
 #include "exposure/gain_ledger.hpp"
 #include "risk/books.hpp"
-#include "risk/live_market.hpp"
 
 namespace comove::risk {
 
@@ -63,9 +62,10 @@ class Gains {
   /// It runs on a lane, and gets the rows in the question's order and the version that they end at.
   using Reader = std::function<void(GainLedger&, std::span<Row>, Version)>;
 
-  /// The references outlive this. `on_news` is called when something that was coming may have come.
+  /// `newest` gives the newest version that is known to be sealed. `on_news` is called when
+  /// something that was coming may have come.
   Gains(Env& env, const Cluster& cluster, const std::string& name, CatalogClient& catalog,
-        Books& books, const LiveMarket& market, std::function<void()> on_news);
+        Books& books, std::function<Version()> newest, std::function<void()> on_news);
 
   /// If it is ready, `read` is run, and then `done` on our own thread. Ask again while it is
   /// coming.
@@ -137,7 +137,7 @@ class Gains {
   Env& env_;
   CatalogClient& catalog_;
   Books& books_;
-  const LiveMarket& market_;
+  std::function<Version()> newest_;
   std::function<void()> on_news_;
   Archive archive_;
   /// What was added up before this last rose may be of a history that the log has lost.

@@ -13,6 +13,7 @@
 #include "client/log_follower.hpp"
 #include "client/usual_keeper.hpp"
 #include "events/recent.hpp"
+#include "exposure/exposure.hpp"
 #include "risk/rules.hpp"
 #include "view/tape.hpp"
 
@@ -29,6 +30,8 @@ class LiveMarket {
     /// Empty if the results that they depend on are missing.
     std::optional<std::vector<events::Event>> events;
     Instant at;
+    /// Every shard needs the same.
+    GroupRisks::Factors factors = std::make_shared<GroupRisks::Factors::element_type>();
   };
 
   struct Handlers {

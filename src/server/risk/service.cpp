@@ -61,7 +61,10 @@ Service::Parts& Service::parts() {
 }
 
 Gains& Service::gains() {
-  if (!gains_) gains_.emplace(env_, cluster_, self_.name, catalog_, books(), market(), on_news_);
+  const auto newest = [this] {
+    return market().newest() ? market().newest()->version() : Version{};
+  };
+  if (!gains_) gains_.emplace(env_, cluster_, self_.name, catalog_, books(), newest, on_news_);
   return *gains_;
 }
 

@@ -41,11 +41,6 @@ TEST(GainLedger, EqualsThePlainSumsWheneverAnAccountOpensOrChangesLedgers) {
     const auto late = std::make_shared<Account>(1min);
     const std::size_t opens = 10 * seed;
     const std::size_t joins = opens + 50;
-    const std::size_t reads =
-        std::ranges::lower_bound(trading.moments,
-                                 trading.moments[opens].version() - undoing_time(1s), {},
-                                 &Trading::Moment::version) -
-        trading.moments.begin();
     GainLedger main;
     GainLedger other;
     for (std::size_t at = 0; at < trading.moments.size(); ++at) {
@@ -53,8 +48,8 @@ TEST(GainLedger, EqualsThePlainSumsWheneverAnAccountOpensOrChangesLedgers) {
       book(main, early, trading, 0, at);
       if (at >= opens) book(at < joins ? other : main, late, trading, opens, at);
       main.take(trading.moments[at].step);
-      if (at == reads) other.take(trading.moments[at].named());
-      if (at > reads && at < joins) other.take(trading.moments[at].step);
+      if (at == opens) other.take(trading.moments[at].named());
+      if (at > opens && at < joins) other.take(trading.moments[at].step);
     }
     const Version now = trading.moments.back().version();
     for (const auto& [account, first] : {std::pair{early, std::size_t{0}}, {late, opens}}) {
@@ -84,16 +79,18 @@ TEST(GainLedger, CancelsAMisprintThatOnlyTheLedgerWhichItTakesOverHasSeen) {
     made.add_unslotted_returns(size);
     return made;
   };
-  const auto account = std::make_shared<Account>(0s);
+  const auto early = std::make_shared<Account>(0s);
+  const auto late = std::make_shared<Account>(0s);
   GainLedger young;
   GainLedger old;
-  old.open(account, {{symbol_key("A"), 1000}});
+  old.open(early, {{symbol_key("A"), 1000}});
   old.take(step(1, -10'000'000));
-  EXPECT_NEAR(old.sums(*account).gain, -666.67, 0.01);
+  young.open(late, {{symbol_key("A"), 1000}});
   for (GainLedger* each : {&old, &young}) each->take(step(2, 0));
   young.absorb(old);
   young.take(step(3, 10'000'000));
-  EXPECT_NEAR(young.sums(*account).gain, 0, kSlack);
+  EXPECT_NEAR(young.sums(*early).gain, 0, kSlack);
+  EXPECT_NEAR(young.sums(*late).gain, 2000, kSlack);
 }
 
 BookPast past_of(const Trading& trading, Version since, Version until) {
@@ -141,6 +138,7 @@ std::pair<double, double> measured(const Trading& trading, std::span<const wire:
                                    std::size_t last, Version after, const usual::Past& past) {
   double gain = 0;
   double variance = 0;
+  const std::vector<Trading::Extra> extras = trading.extras(after, trading.moments[last].version());
   for (std::size_t at = last; trading.moments[at].version() > after; --at) {
     if (steps[at].usual().days() == 0) continue;
     std::vector<double> gains(past.samples().size());
@@ -149,6 +147,7 @@ std::pair<double, double> measured(const Trading& trading, std::span<const wire:
     variance += std::pow(deviation_of(gains).value_or(0) * steps[at].usual().usual_size(), 2);
     const Version version = trading.moments[at].version();
     gain += trading.gain(version - 1s, version) - trading.gain(version - 1s, version, false);
+    for (const auto& it : extras) gain += it.version == version && !it.is_gap ? it.gain : 0;
   }
   return {gain, 1e-7 * std::sqrt(variance)};
 }
@@ -156,6 +155,7 @@ std::pair<double, double> measured(const Trading& trading, std::span<const wire:
 TEST(RecentGains, WeighEachStepByThePositionsThatItHadAlsoAsADayTurns) {
   constexpr std::int64_t kStep = 1800;
   Trading trading(1, 200);
+  trading.undoing_time = std::chrono::seconds{kStep};
   std::vector<wire::Step> steps;
   usual::Clock clock;
   usual::Memory memory;
@@ -163,14 +163,10 @@ TEST(RecentGains, WeighEachStepByThePositionsThatItHadAlsoAsADayTurns) {
   LastMoves moves;
   RecentGains gains;
   int checked = 0;
-  for (std::int64_t previous = 0; Trading::Moment & moment : trading.moments) {
-    moment.step.set_previous(previous);
-    moment.step.set_version(previous + kStep);
+  for (Trading::Moment& moment : trading.moments) {
+    moment.step.set_previous(steps.empty() ? 0 : steps.back().version());
+    moment.step.set_version(kStep * (1 + std::ssize(steps)));
     for (NewValue& trade : moment.trades) trade.after = moment.version() - 1s;
-    previous = moment.step.version();
-  }
-  trading.count_changes(std::chrono::seconds{kStep});
-  for (const Trading::Moment& moment : trading.moments) {
     wire::Step& step = steps.emplace_back(moment.step);
     step.mutable_settings()->set_step_s(kStep);
     step.mutable_settings()->set_whole_returns(true);

@@ -27,8 +27,8 @@ struct Trading {
     wire::Step step;
     /// The holder of each slot.
     std::vector<std::string> holders;
-    /// As the step has them, with whether each is a gap, and then as money counts them.
-    std::map<std::uint64_t, std::pair<std::int32_t, bool>> sizes;
+    /// Returns and gaps as the step has them, and then each as money counts it.
+    std::map<std::uint64_t, std::int32_t> sizes;
     std::map<std::uint64_t, std::int32_t> returns;
     std::map<std::uint64_t, std::int32_t> gaps;
     /// Those since the step before, and the book after them.
@@ -60,36 +60,6 @@ struct Trading {
       trade(moment);
     }
     moments.front().step = moments.front().named();
-    count_changes(300s);
-  }
-
-  /// Call it again once the versions have changed.
-  void count_changes(std::chrono::seconds undoing_time) {
-    struct Jump {
-      Version version;
-      double size = 0;
-      std::int32_t counted = 0;
-    };
-    const auto ratio = [](double size) { return (2e7 + size) / (2e7 - size); };
-    std::map<std::uint64_t, Jump> jumps;
-    for (Moment& moment : moments) {
-      for (const auto& [key, change] : moment.sizes) {
-        const auto [size, is_gap] = change;
-        std::int32_t& counted = (is_gap ? moment.gaps : moment.returns)[key];
-        const auto exact = static_cast<std::int32_t>(std::lround(2e7 * size / (2e7 - size)));
-        Jump& jump = jumps[key];
-        const double both = ratio(jump.size) * ratio(size);
-        const double left = 2e7 * (both - 1) / (both + 1);
-        if (moment.version() - jump.version <= undoing_time &&
-            std::abs(left) <= std::min(1e6, std::abs(jump.size) / 2)) {
-          counted = static_cast<std::int32_t>(std::lround(left)) - std::exchange(jump, {}).counted;
-        } else if (std::abs(size) > 1'000'000) {
-          jump = {moment.version(), 1.0 * size, counted = exact};
-        } else {
-          counted = is_gap ? exact : size;
-        }
-      }
-    }
   }
 
   /// By key, of the steps after one version and up to another.
@@ -104,7 +74,52 @@ struct Trading {
         if (moment.gaps.contains(key)) sums[key] += value * moment.gaps.at(key) / 1e7;
       }
     }
+    for (const Extra& extra : extras(after, until)) {
+      if (of_returns || extra.is_gap) sums[extra.key] += extra.gain;
+    }
     return sums;
+  }
+
+  struct Extra {
+    Version version;
+    std::uint64_t key = 0;
+    bool is_gap = false;
+    double gain = 0;
+  };
+
+  /// What the changes that undo jumps add to the plain sums of those steps.
+  std::vector<Extra> extras(Version after, Version until) const {
+    struct Jump {
+      Version version;
+      double size = 0;
+      double counted = 0;
+      double value = 0;
+    };
+    const auto ratio = [](double size) { return (2e7 + size) / (2e7 - size); };
+    std::map<std::uint64_t, Jump> jumps;
+    std::vector<Extra> all;
+    for (const Moment& moment : moments) {
+      if (moment.version() <= after || moment.version() > until) continue;
+      for (const auto& [key, size] : moment.sizes) {
+        const bool is_gap = moment.gaps.contains(key);
+        const double counted = (is_gap ? moment.gaps : moment.returns).at(key);
+        const auto held = std::ranges::find(*moment.positions, key, &Position::key);
+        double value = held != moment.positions->end() ? held->value : 0;
+        Jump& jump = jumps[key];
+        const double both = ratio(jump.size) * ratio(size);
+        const double left = 2e7 * (both - 1) / (both + 1);
+        if (moment.version() - jump.version <= undoing_time &&
+            std::abs(left) <= std::min(1e6, std::abs(jump.size) / 2)) {
+          const double least = std::abs(value) < std::abs(jump.value) ? value : jump.value;
+          const double kept = value * jump.value > 0 ? least : 0;
+          const double extra = std::round(left) - std::exchange(jump, {}).counted - counted;
+          all.push_back({moment.version(), key, is_gap, kept * extra / 1e7});
+          value -= kept;
+        }
+        if (std::abs(size) > 1'000'000) jump = {moment.version(), 1.0 * size, counted, value};
+      }
+    }
+    return all;
   }
 
   double gain(Version after, Version until, bool of_returns = true) const {
@@ -122,13 +137,16 @@ struct Trading {
     moment.holders.assign(names.begin(), names.begin() + kSlots);
     for (int at = 0; const std::string& name : names) {
       const auto size = static_cast<std::int32_t>(random.below(6'000'000)) - 3'000'000;
+      const auto exact = static_cast<std::int32_t>(std::lround(2e7 * size / (2e7 - size)));
       const bool is_gap = random.chance(0.1);
       const bool moves = !is_gap && random.chance(0.7);
       if (is_gap) {
         step.add_gap_symbols(name);
         step.add_gap_returns(size);
+        moment.gaps[symbol_key(name)] = exact;
       }
-      if (moves || is_gap) moment.sizes[symbol_key(name)] = {size, is_gap};
+      if (moves || is_gap) moment.sizes[symbol_key(name)] = size;
+      if (moves) moment.returns[symbol_key(name)] = std::abs(size) > 1'000'000 ? exact : size;
       if (at++ < kSlots) {
         step.add_returns(moves ? size : 0);
       } else if (moves) {
@@ -157,6 +175,7 @@ struct Trading {
                                              : std::make_shared<const Positions>(positions);
   }
 
+  std::chrono::seconds undoing_time = 300s;
   Random random;
   std::vector<std::string> names;
   std::map<std::uint64_t, double> values;
