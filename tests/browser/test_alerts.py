@@ -116,7 +116,8 @@ def test_a_thousand_accounts_cost_their_rows_and_not_every_name_for_each(page, t
         for row in range(10)
     ]
     with LocalCluster(tmp_path / "cluster", "--searchers", 1, "--window", 100) as cluster:
-        start_feed(cluster, [names[at:at + 50] for at in range(0, 1000, 50)], history_s=110)
+        groups = [names[at:at + 50] for at in range(0, 1000, 50)]
+        start_feed(cluster, groups, history_s=110, seconds=900)
         page.open(cluster)
         wait_for(lambda: len(page.texts("#group-rows tr")) >= 10)
         page.offer_positions("\n".join(["Account,Symbol,Value", *rows]))

@@ -92,7 +92,8 @@ def test_related_names_hold_still_under_the_pointer_and_are_then_ranked_again(pa
 
 def test_the_member_under_the_pointer_stays_while_others_come_and_go(page):
     page.click("#views [data-key=edge]")
-    wait_for(lambda: "view=edge" in page.driver.current_url and page.texts("#members li"))
+    page.await_text("#facts", "≥ 0.83")
+    page.await_text("#group[data-old=false][data-empty=false] #members", "BIG")
     page.point_at("#members li:nth-child(4)")
     pointed, changes = page.text("#members li:hover .symbol"), set()
     while len(changes) < 4:

@@ -181,7 +181,7 @@ def test_the_readmes_route_reaches_the_afternoon_of_11_february(market_data, pag
         page.await_text("#notices", "newest version")
         page.select("#time-zone", "America/New_York")
         page.await_text("#notices", "newest version, 14 Feb 2022 16:00:00 EST")
-        assert "History from 8 Feb 2022" in page.text("#range")
+        page.await_text("#range", "History from 8 Feb 2022")
 
         page.press("g")
         page.type("#time", "02112022033000P", Keys.ENTER)

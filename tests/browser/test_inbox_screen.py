@@ -1,5 +1,7 @@
 """Working through the inbox, a book's gain, and the day's report."""
 
+import time
+
 import pytest
 from selenium.webdriver.common.keys import Keys
 
@@ -26,7 +28,10 @@ def number(text):
 @pytest.fixture(scope="module")
 def running(tmp_path_factory):
     flags = ["--searchers", 1, "--window", 60, "--min-moves", 5]
-    with LocalCluster(tmp_path_factory.mktemp("inbox"), *flags) as cluster:
+    folder = tmp_path_factory.mktemp("inbox")
+    with LocalCluster(folder, *flags) as cluster, pytest.MonkeyPatch.context() as patch:
+        # For the browsers it is about noon, so that no day ends among these tests.
+        patch.setenv("TZ", f"Etc/GMT{time.gmtime().tm_hour - 12:+}")
         start_feed(cluster, history_s=80)
         wait_for(lambda: (result := cluster.latest()) and not result["late"])
         for name in BOOKS:
@@ -110,6 +115,8 @@ def test_the_ranking_has_each_books_gain_and_leads_to_its_causes(page, cluster):
     page.click(".ranks tr:nth-child(2) .name")
     page.await_text("#book .by-name", "XOM")
     assert number(page.text("#book .totals .gain")) == pytest.approx(book["gain"], abs=0.51)
+    since = page.run(f"return new Date({1000 * book['from']}).toTimeString().slice(0, 8)")
+    assert book["from"] > midnight and page.text("#book .note").startswith(since)
     assert page.texts("#book .by-group .id") == [f"#{group['id']}" for group in book["groups"]]
     page.click("#close-book")
     assert not page.element("#book").is_displayed()

@@ -222,7 +222,7 @@ def test_the_page_fits_a_phone_and_a_laptop_shows_joiners_and_leavers(market, pa
 
 def test_a_group_of_2000_keeps_a_small_page_and_its_scroll(page, tmp_path):
     with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
-        start_feed(cluster, [[f"S{number:04}" for number in range(2000)]], seconds=420)
+        start_feed(cluster, [[f"S{number:04}" for number in range(2000)]], seconds=600)
         page.open(cluster)
         page.await_text("#group .summary", "2,000 members")
         end, span, heading = page.run(MEAN_END)

@@ -84,6 +84,19 @@ def test_the_open_group_ranks_the_books_and_each_group_has_its_move(page, market
     wait_for(lambda: page.texts(".ranks .name") == ["All 2", "hedged", "long"])
 
 
+def test_ranked_books_hold_still_under_the_pointer_and_are_then_ranked_again(page, market):
+    put_book(market, "first", {"XOM": 9e6})
+    put_book(market, "second", {"XOM": 5e6})
+    page.open(market)
+    page.await_text(".ranks", "second")
+    page.point_at(".ranks [data-key=first]")
+    put_book(market, "first", {"XOM": 1e6})
+    page.await_text(".ranks [data-key=first] .net", "+1.00M")
+    assert page.texts(".ranks .name") == ["All 2", "first", "second"]
+    page.point_at("#clock")
+    wait_for(lambda: page.texts(".ranks .name") == ["All 2", "second", "first"])
+
+
 def test_a_rule_is_made_alerts_and_is_changed_and_deleted(page, market):
     put_book(market, "odd", {MARKUP: 9, "KO": 1})
     page.open(market)

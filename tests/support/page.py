@@ -7,6 +7,7 @@ from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common import utils
 from selenium.webdriver.common.action_chains import ActionChains
+from selenium.webdriver.common.actions.action_builder import ActionBuilder
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
@@ -38,6 +39,11 @@ new MutationObserver(() => frames_seen.push({
 USABLE = """
 const it = document.querySelector(arguments[0]);
 return it?.checkVisibility() && !it.matches(":disabled, [aria-busy] *") ? it : null;
+"""
+
+MIDDLE = """
+const { x, y, width, height } = document.querySelector(arguments[0])?.getBoundingClientRect() ?? {};
+return width ? [Math.round(x + width / 2), Math.round(y + height / 2)] : null;
 """
 
 PLACES = """
@@ -107,7 +113,11 @@ class Page:
         self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", size)
 
     def point_at(self, selector):
-        ActionChains(self.driver).move_to_element(self.element(selector)).perform()
+        """It goes by the place, since a live list may replace the element meanwhile."""
+        actions = ActionBuilder(self.driver)
+        actions.pointer_action.move_to_location(*wait_for(lambda: self.run(MIDDLE, selector)))
+        actions.perform()
+        wait_for(lambda: self.texts(f"{selector}:hover"))
 
     def state(self):
         return self.run("return document.body.dataset.state")

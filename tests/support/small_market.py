@@ -36,7 +36,9 @@ def write_prices(path, groups, loners=(), seconds=900):
     return path
 
 
-def start_feed(cluster, groups=(ENERGY, BANKS, HOSTILE), history_s=300, line="prices", **options):
-    prices = write_prices(cluster.folder / f"{line}.csv", groups, **options)
+def start_feed(cluster, groups=(ENERGY, BANKS, HOSTILE), history_s=300, line="prices",
+               loners=(), seconds=3600):
+    """By default it lasts for longer than a file of tests that share it, however slowly they go."""
+    prices = write_prices(cluster.folder / f"{line}.csv", groups, loners, seconds)
     flags = ["--line", line, "--live-from", START + history_s, "--from-start"]
     return cluster.spawn("feed", prices, *flags)

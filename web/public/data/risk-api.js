@@ -47,7 +47,7 @@
  */
 
 /**
- * @typedef {{id: string, gain: number, overnight: number, net: number, gross: number,
+ * @typedef {{id: string, from: number, gain: number, overnight: number, net: number, gross: number,
  *   unmatched: Unmatched, names: {symbol: string, gain: number, value: number}[],
  *   groups: {id: number, sample: string[], gain: number, net: number}[],
  *   series?: [number, number][]}} BookGain

@@ -1,7 +1,7 @@
 import { clock, counted, moment, startOfDay, whole } from "../model/format.js";
 import { labelOf } from "../model/list-views.js";
 import { line } from "../model/plot.js";
-import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
+import { byId, part, reconcileRanked, setAttributes, setText, setTexts } from "./dom.js";
 import { showGains, showMoney } from "./money.js";
 
 /** @import { Inquiry } from "../data/inquiry.js" */
@@ -37,7 +37,7 @@ export function showBook(inquiry, { result, history = false, pending }, place, c
   else if (outcome) remark = `Not known: ${outcome.reason ?? "it had no positions to read then"}.`;
   setTexts(root, {
     title: `Book ${labelOf(place.book ?? "", cluster)}`,
-    note: gains ? `${moment(gains.from, gains.to)} to ${clock(gains.to)}` : "",
+    note: gains ? `${moment((book ?? gains).from, gains.to)} to ${clock(gains.to)}` : "",
     remark,
   });
   part(root, "causes").hidden = !book;
@@ -59,7 +59,7 @@ function showCauses(root, { gain, overnight, net, gross, series = [], groups, na
   const [low, high] = [Math.min(...path), Math.max(...path, 1e-9)];
   setAttributes(part(root, "course"), { d: line(path, low, high), "data-sign": Math.sign(gain) });
   setAttributes(part(root, "zero"), { d: line([0, 0], low, high) });
-  reconcile(
+  reconcileRanked(
     part(root, "by-group"),
     groups,
     ({ id }) => id,
@@ -70,7 +70,7 @@ function showCauses(root, { gain, overnight, net, gross, series = [], groups, na
       showMoney(row, { net: group.net });
     },
   );
-  reconcile(
+  reconcileRanked(
     part(root, "by-name"),
     names,
     ({ symbol }) => symbol,

@@ -1,5 +1,7 @@
 // Changes the page only where it differs. Users' text is never parsed as markup.
 
+import { keepPlaces } from "../model/steady.js";
+
 /** @param {string} id */
 export function byId(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));
@@ -74,6 +76,22 @@ export function reconcile(parent, items, keyOf, update) {
   if (focused instanceof HTMLElement && focused !== document.activeElement) {
     focused.focus({ preventScroll: true });
   }
+}
+
+/**
+ * As `reconcile`, for a ranking whose rows can be clicked: they keep their places under the pointer.
+ * @template T
+ * @param {Element} parent
+ * @param {T[]} items
+ * @param {(item: T) => string | number} keyOf
+ * @param {(child: HTMLElement, item: T) => void} update
+ */
+export function reconcileRanked(parent, items, keyOf, update) {
+  const byKey = new Map(items.map((item) => [String(keyOf(item)), item]));
+  const order = keepPlaces(parent.matches(":hover") ? keysOf(parent) : [], [...byKey.keys()]);
+  reconcile(parent, order, String, (child, key) =>
+    update(child, /** @type {T} */ (byKey.get(key))),
+  );
 }
 
 /**

@@ -3,7 +3,7 @@ import { causeText } from "../model/gaps.js";
 import { basisOf, isUnsure } from "../model/inbox.js";
 import { labelOf } from "../model/list-views.js";
 import { unmatchedShare } from "../model/rules.js";
-import { byId, part, reconcile, setAttributes, setTexts } from "./dom.js";
+import { byId, part, reconcileRanked, setAttributes, setTexts } from "./dom.js";
 import { showGains, showMoney } from "./money.js";
 
 /** @import { Inquiry } from "../data/inquiry.js" */
@@ -53,7 +53,7 @@ export function showRanking(inquiry, { result, history = false, pending }, group
     rows.unshift({ ...ranking.total, id: "", revision: 0, name, today });
   }
   setAttributes(root, { "data-sides": !!result?.residual });
-  reconcile(part(root, "ranks"), rows, ({ id }) => id, showRow);
+  reconcileRanked(part(root, "ranks"), rows, ({ id }) => id, showRow);
 }
 
 /** @type {(ranking: Ranking, isPast: boolean) => string} */
