@@ -14,11 +14,11 @@ That judge has no farm and no whole graph, which is the worst case. `--behind` p
 
 | The total size at 50,000 | A crash's 8th version | The 96th calm one |
 |---|--:|--:|
-| Prepared, before | 29,497 | 3,055 |
-| Late, and mending | 27,955 | 2,961 |
-| Late, with a ring and a brief search for each group, one by one | 28,088 | 3,134 |
-| Late, with the long searches side by side | 28,670 | 3,147 |
-| That, and a sample of the market at every close | 29,868 | 3,376 |
+| Prepared, before | 29,492 | 3,055 |
+| Late, and mending | 27,904 | 2,961 |
+| Late, with a ring and a brief search for each group, one by one | 28,089 | 3,134 |
+| Late, with the long searches side by side | 28,612 | 3,147 |
+| That, and a sample of the market at every close | 29,877 | 3,376 |
 
 Runs drift apart by chance, so the calm's first two rows started 1% under the others.
 
@@ -42,12 +42,10 @@ Runs drift apart by chance, so the calm's first two rows started 1% under the ot
 
 | A crash at 100,000 with AVX2, in % of about 60,100 | It enters | 1 later | 2 | 3 | 4 | 6 | ms after the close |
 |---|--:|--:|--:|--:|--:|--:|--:|
-| Late, before | 94.0 | 93.7 | 93.4 | 93.4 | 93.4 | 93.3 | 210 to 310 |
-| Late, now | 94.6 | 95.7 | 96.5 | 97.3 | 98.4 | 99.3 | 450 to 530 |
+| Late, before | 94.0 | 93.8 | 93.4 | 93.4 | 93.4 | 93.4 | 210 to 310 |
+| Late, now | 94.6 | 95.7 | 96.5 | 97.4 | 97.9 | 99.3 | 440 to 570 |
 | Prompt, before | 94.0 | 97.9 | 99.2 | 99.8 | 100 | 100 | 80 to 160 |
-| Prompt, now | 94.6 | 99.2 | 99.8 | 100 | 100 | 100 | 100 to 160 |
+| Prompt, now | 94.6 | 99.2 | 99.9 | 100 | 100 | 100 | 100 to 130 |
 
-The rows "now" were measured while every preparation still sampled. In these versions the kept rule does too.
-
-**The version in which a crash enters is still under 98%, and so are a late judge's next three.** Over a crash's 300 versions that costs under 0.1%. The largest group is chosen as before.
+**The version in which a crash enters is still under 98%, and so are a late judge's next four.** Over a crash's 300 versions that costs under 0.1%. The largest group is chosen as before.
 A late judge takes twice as long as it did, but well under a step, so it still catches up. At 40,000 the version after the entry takes 44 ms for 31, and the entry and the leaving are unchanged, at about 135 and 12.
