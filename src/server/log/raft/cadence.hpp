@@ -30,6 +30,9 @@ class Cadence {
   /// A timer of this replica's, leading or not, has fired `delay` late.
   void note_lateness(Duration delay) { learn(delay + beat_period()); }
 
+  /// The short patience is withdrawn, as at a surge.
+  void start_trial() { trial_since_ = env_.now(); }
+
   /// Whether beats are due. An idle log has only the ordinary heartbeats.
   bool is_quick() const;
   /// Counts a beat that is due. Beats and not time measure a silence, so that the leader does not

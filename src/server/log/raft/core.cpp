@@ -321,7 +321,9 @@ void Core::stand() {
   send_all(step(event));
 }
 
-void Core::check_quorum() {
+void Core::check_quorum(Duration timeout) {
+  raft_set_election_timeout(raft_.get(),
+                            std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
   raft_event event{.type = RAFT_TIMEOUT};
   send_all(step(event));
 }

@@ -62,9 +62,9 @@ class Core {
   /// Starts a pre-vote, unless entries are waiting for the disk. Not for a leader.
   void stand();
 
-  /// Steps down if a majority has been silent for the election timeout. Only for a leader, as is
+  /// Steps down if a majority has been silent for `timeout`. Only for a leader, as is
   /// submit().
-  void check_quorum();
+  void check_quorum(Duration timeout);
 
   /// Gives `entry` its index and term, and returns the index.
   Index submit(wire::LogEntry entry);

@@ -30,14 +30,18 @@ void ElectionTimer::heard(std::size_t leader, Term term, Duration patience) {
   leader_is_gone_ = false;
   led_term_ = term;
   heard_at_ = env_.now();
-  patience_ = config_.election_timeout;
-  if (patience > Duration{}) patience_ = std::clamp(patience, patience_ / 30, patience_);
+  if (std::exchange(heard_term_, term) < term) slack_.note_successor(heard_at_);
+  patience_ = config_.election_timeout + slack();
+  if (patience > Duration{} && slack() == Duration{}) {
+    patience_ = std::clamp(patience, patience_ / 30, patience_);
+  }
   deadline_ = heard_at_ + patience_ + own_turn();
 }
 
 void ElectionTimer::lost(std::size_t peer) {
   if (last_leader_ == peer && !std::exchange(leader_is_gone_, true)) {
     // The others need a moment to notice too.
+    patience_ = std::min(patience_, config_.election_timeout);
     deadline_ = env_.now() + patience_ / 30 + own_turn();
   }
 }
@@ -86,8 +90,8 @@ void ElectionTimer::wait_for_election(Term term) {
   const Term failed = std::max<Term>(term - *led_term_, 1) - 1;
   const Duration half = config_.election_timeout / 2 * (1 << std::min(failed, kMaxDoublings));
   waited_at_ = env_.now();
-  deadline_ =
-      waited_at_ + std::max(half, kElectionTrips * trip()) + Duration(random_.below(half.count()));
+  deadline_ = waited_at_ + std::max({half, kElectionTrips * trip(), slack()}) +
+              Duration(random_.below(half.count()));
 }
 
 void ElectionTimer::excuse(Duration pause) {
@@ -95,7 +99,8 @@ void ElectionTimer::excuse(Duration pause) {
 }
 
 std::optional<std::size_t> ElectionTimer::known_leader() const {
-  if (leader_is_gone_ || env_.now() - heard_at_ >= config_.election_timeout * 3 / 4) return {};
+  const Duration timeout = std::max(patience_, config_.election_timeout);
+  if (leader_is_gone_ || env_.now() - heard_at_ >= timeout * 3 / 4) return {};
   return last_leader_;
 }
 

@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "log/membership.hpp"
 #include "log/raft/peer_health.hpp"
+#include "log/raft/slack.hpp"
 
 namespace comove::log {
 
@@ -56,6 +57,9 @@ class ElectionTimer {
   /// When this replica's turn comes, if that is too soon to be left to the ticks.
   std::optional<Instant> alarm() const;
 
+  /// How much longer than the election timeout a silence may last just now.
+  Duration slack() const { return slack_.at(env_.now()); }
+
   /// How long ago a leader was last heard, if one has been.
   std::optional<Duration> silence() const;
 
@@ -75,6 +79,8 @@ class ElectionTimer {
   const Membership& members_;
   const PeerHealth& health_;
   Random random_;
+  Slack slack_{config_.election_timeout};
+  Term heard_term_ = 0;
   std::size_t last_leader_;
   bool leader_is_gone_ = true;
   Duration patience_;

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/time.hpp"
+
+namespace comove::log {
+
+/// What a replica adds to the election timeout while leaders do not last.
+///
+/// A leader's entries can fill a queue in the network that is deeper than the timeout. It is then
+/// not heard, the queue drains during the election, and the next leader fills it again. No round
+/// trip that is measured before an election shows this
+/// (journal/bugs/deep-queue-deposes-leaders.md).
+class Slack {
+ public:
+  explicit Slack(Duration timeout) : timeout_(timeout) {}
+
+  /// The leader of a later term than the last has been heard.
+  void note_successor(Instant now) {
+    const Duration left = at(now);
+    const bool was_brief = now < std::exchange(since_, now) + kBriefTimeouts * timeout_ + 2 * left;
+    brief_in_a_row_ = was_brief ? brief_in_a_row_ + 1 : 0;
+    const bool grows = was_brief && (left > Duration{} || brief_in_a_row_ >= kBriefInARow);
+    slack_ = grows ? std::clamp(2 * left, timeout_, kMostTimeouts * timeout_) : left;
+  }
+
+  /// It halves for as long as one leader stays.
+  Duration at(Instant now) const {
+    Duration left = slack_;
+    for (Instant time = since_ + kHalfLife; time <= now && left >= timeout_; time += kHalfLife) {
+      left /= 2;
+    }
+    return left >= timeout_ ? left : Duration{};
+  }
+
+ private:
+  static constexpr int kBriefTimeouts = 6;
+  /// Fewer happen by mishap, and the next loss of a leader is not to cost more for that.
+  static constexpr int kBriefInARow = 4;
+  static constexpr int kMostTimeouts = 16;
+  static constexpr Duration kHalfLife = 10s;
+
+  Duration timeout_;
+  Duration slack_{};
+  Instant since_{};
+  int brief_in_a_row_ = 0;
+};
+
+}  // namespace comove::log
