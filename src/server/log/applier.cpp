@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.hpp"
+
 namespace comove::log {
 namespace {
 
@@ -58,6 +60,7 @@ void Applier::apply(const Entries& entries) {
       return;
     }
     ++applied_;
+    invariant(applied_ <= store_.committed(), "only committed entries are applied");
     known_.add(position_of(*entry));
     failed_ = false;
     if (!entry->barrier()) {

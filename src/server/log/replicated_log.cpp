@@ -469,6 +469,7 @@ class Log final : public ReplicatedLog {
       pending_bytes_ -= pending_.front().bytes;
       env_.metrics().time("log_commit", env_.now() - pending_.front().since);
     }
+    invariant(!pending_.empty() || pending_bytes_ == 0, "only what is unapplied counts as pending");
     catching_up_ = catching_up_ ? !is_level() : lag() > kMaxLagEntries;
     if (!told_reign_ && member_.reign() && readable() >= *member_.reign()) {
       told_reign_ = member_.reign();

@@ -379,7 +379,12 @@ raft_update Core::step(raft_event& event) {
   raft_update update{};
   const int status = raft_step(raft_.get(), &event, &update);
   invariant(status == 0, raft_strerror(status));
-  store_.set_vote(raft_current_term(raft_.get()), raft_voted_for(raft_.get()));
+  const Term term = raft_current_term(raft_.get());
+  const auto voted_for = store_.vote().voted_for;
+  invariant(term >= store_.term(), "the term never falls");
+  invariant(term > store_.term() || voted_for == 0 || voted_for == raft_voted_for(raft_.get()),
+            "a term has one vote");
+  store_.set_vote(term, raft_voted_for(raft_.get()));
   return update;
 }
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.hpp"
+
 namespace comove::log {
 namespace {
 
@@ -130,6 +132,10 @@ void Shipper::skip_lasting_damage() {
 }
 
 void Shipper::send(const Entries& entries, Shipper* passenger) {
+  invariant(term_ == store_.term(), "entries are shipped only by the leader of the present term");
+  invariant(entries.empty() || entries.front()->index() == sent_.index + 1,
+            "a follower is sent the log without gaps");
+  invariant(in_flight_.empty() == (in_flight_bytes_ == 0), "the window counts what is in flight");
   wire::LogMessage message;
   wire::LogAppend& append = *message.mutable_append();
   append.set_term(term_);

@@ -273,6 +273,7 @@ Position Store::position(Index index) const {
 }
 
 void Store::put(Entry entry) {
+  invariant(entry->term() >= position(entry->index() - 1).term, "terms never fall along the log");
   members_.note_led();
   place(std::move(entry));
 }
@@ -338,6 +339,9 @@ void Store::reset(Position base, Index first_owed) {
 }
 
 void Store::flush() {
+  invariant(cache_base_.index <= std::min(stored_, committed_),
+            "only entries that are stored and committed leave memory");
+  invariant(std::max(stored_, committed_) <= last().index, "those are in the log");
   if (writing_since_ || awaiting_archive_ || (resetting_ && shelf_.is_removing())) {
     return;
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/error.hpp"
 #include "roles/gateway/state/ledger.hpp"
 
 namespace comove {
@@ -76,6 +77,8 @@ void Appender::drain() {
     Job& job = *waiting_.front();
     waiting_bytes_ -= job.bytes;
     const log::Index index = log_.append(std::move(job.payload), std::move(job.mark));
+    invariant(index == 0 || !was_refused_, "the log has a leader's records without gaps");
+    was_refused_ = index == 0;
     if (index != 0 && job.record.has_seal()) on_seal_(std::move(*job.record.mutable_seal()));
     if (index != 0 && !job.quotes.empty() && unapplied_quotes_ < kMaxKeptQuotes) {
       unapplied_quotes_ += job.quotes.size();

@@ -61,6 +61,7 @@ class Appender {
   std::function<void(wire::Step)> on_seal_;
   std::deque<std::shared_ptr<Job>> waiting_;
   std::size_t waiting_bytes_ = 0;
+  bool was_refused_ = false;
   std::map<log::Index, std::vector<Quote>> unapplied_;
   std::size_t unapplied_quotes_ = 0;
   QuotePacker packer_;
