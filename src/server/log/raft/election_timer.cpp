@@ -25,12 +25,13 @@ ElectionTimer::ElectionTimer(Env& env, const Config& config, const Membership& m
       patience_(config.election_timeout),
       deadline_(env.now() + config.election_timeout / 2 + own_turn()) {}
 
-void ElectionTimer::heard(std::size_t leader, Term term, Duration patience) {
+void ElectionTimer::heard(std::size_t leader, Term term, Duration patience, Term committed) {
   last_leader_ = leader;
   leader_is_gone_ = false;
   led_term_ = term;
   heard_at_ = env_.now();
-  if (std::exchange(heard_term_, term) < term) slack_.note_successor(heard_at_);
+  if (term > heard_term_) slack_.note_successor(heard_at_, committed < heard_term_);
+  heard_term_ = term;
   patience_ = config_.election_timeout + slack();
   if (patience > Duration{} && slack() == Duration{}) {
     patience_ = std::clamp(patience, patience_ / 30, patience_);

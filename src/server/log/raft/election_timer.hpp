@@ -25,8 +25,8 @@ class ElectionTimer {
                 const PeerHealth& health);
 
   /// `leader`, which may be this replica, leads `term` and is alive. A `patience` of zero stands
-  /// for the election timeout.
-  void heard(std::size_t leader, Term term, Duration patience);
+  /// for the election timeout. `committed` is the term of the last committed entry.
+  void heard(std::size_t leader, Term term, Duration patience, Term committed);
 
   /// `peer` has resigned or closed its link. If it led, the turns start now.
   void lost(std::size_t peer);

@@ -17,12 +17,13 @@ class Slack {
  public:
   explicit Slack(Duration timeout) : timeout_(timeout) {}
 
-  /// The leader of a later term than the last has been heard.
-  void note_successor(Instant now) {
+  /// The leader of a later term than the last has been heard. `was_in_vain` says that the last
+  /// committed nothing.
+  void note_successor(Instant now, bool was_in_vain) {
     const Duration left = at(now);
     const bool was_brief = now < std::exchange(since_, now) + kBriefTimeouts * timeout_ + 2 * left;
-    brief_in_a_row_ = was_brief ? brief_in_a_row_ + 1 : 0;
-    const bool grows = was_brief && (left > Duration{} || brief_in_a_row_ >= kBriefInARow);
+    in_vain_ = was_brief ? in_vain_ + (was_in_vain ? 1 : 0) : 0;
+    const bool grows = was_brief && (left > Duration{} || in_vain_ >= kLeastInVain);
     slack_ = grows ? std::clamp(2 * left, timeout_, kMostTimeouts * timeout_) : left;
   }
 
@@ -38,14 +39,15 @@ class Slack {
  private:
   static constexpr int kBriefTimeouts = 6;
   /// Fewer happen by mishap, and the next loss of a leader is not to cost more for that.
-  static constexpr int kBriefInARow = 4;
+  static constexpr int kLeastInVain = 3;
   static constexpr int kMostTimeouts = 16;
   static constexpr Duration kHalfLife = 10s;
 
   Duration timeout_;
   Duration slack_{};
   Instant since_{};
-  int brief_in_a_row_ = 0;
+  /// How many leaders have committed nothing, since one last stayed.
+  int in_vain_ = 0;
 };
 
 }  // namespace comove::log
