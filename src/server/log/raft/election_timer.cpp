@@ -29,8 +29,8 @@ void ElectionTimer::heard(std::size_t leader, Term term, Duration patience, Term
   last_leader_ = leader;
   leader_is_gone_ = false;
   led_term_ = term;
+  if (term > heard_term_) slack_.note_successor(env_.now(), heard_at_, committed < heard_term_);
   heard_at_ = env_.now();
-  if (term > heard_term_) slack_.note_successor(heard_at_, committed < heard_term_);
   heard_term_ = term;
   patience_ = config_.election_timeout + slack();
   if (patience > Duration{} && slack() == Duration{}) {

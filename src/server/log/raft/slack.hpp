@@ -17,11 +17,12 @@ class Slack {
  public:
   explicit Slack(Duration timeout) : timeout_(timeout) {}
 
-  /// The leader of a later term than the last has been heard. `was_in_vain` says that the last
-  /// committed nothing.
-  void note_successor(Instant now, bool was_in_vain) {
+  /// A new leader has been heard. The one before was last heard at `ended_at`, and `was_in_vain`
+  /// says that it committed nothing.
+  void note_successor(Instant now, Instant ended_at, bool was_in_vain) {
     const Duration left = at(now);
-    const bool was_brief = now < std::exchange(since_, now) + kBriefTimeouts * timeout_ + 2 * left;
+    const bool was_brief =
+        ended_at < std::exchange(since_, now) + kBriefTimeouts * timeout_ + 2 * left;
     in_vain_ = was_brief ? in_vain_ + (was_in_vain ? 1 : 0) : 0;
     const bool grows = was_brief && (left > Duration{} || in_vain_ >= kLeastInVain);
     slack_ = grows ? std::clamp(2 * left, timeout_, kMostTimeouts * timeout_) : left;
