@@ -20,6 +20,7 @@ from support.users import (
 
 # The numbers are those of proto/comove.
 READ, ARCHIVE, QUERY, PAGE, NEXT, WITH_PRIVATE = 3, 8, 5, 6, 3, 70
+RULES = 250  # A reader of earlier rules is refused steps and records, and so would see nothing.
 KINDS = {"summary": 1, "steps": 2, "results": 3, "newest": 4, "records": 5, "definition": 70,
          "catalog changes": 71}
 
@@ -173,7 +174,7 @@ def test_the_longest_names_of_a_user_and_a_view_go_together(cluster):
 def answers(cluster, gateway, token, query):
     """All that a gateway sends for the query, page after page."""
     cluster_id = tomllib.loads(cluster.file.read_text())["id"].encode()
-    hello = {1: 1, 2: cluster_id, 3: b"reader", 4: READ, 5: token.encode()}
+    hello = {1: 1, 2: cluster_id, 3: b"reader", 4: READ, 5: token.encode(), RULES: 99}
     said = b""
     with connect(cluster, gateway["host"], gateway["port"]) as link, link.makefile("rb") as frames:
         link.sendall(wire.frame({wire.HELLO: hello}) + wire.frame({ARCHIVE: {QUERY: query}}))
