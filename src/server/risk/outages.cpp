@@ -15,6 +15,8 @@ constexpr auto kOtherOutages = std::to_array<std::string_view>({"skipped", "back
 constexpr std::string_view kNotOpened = "not opened";
 /// Rules have resumed this many steps after a market opens.
 constexpr int kStepsToResume = 8;
+/// A rule on every book tells of a skip in each shard, and its parts keep no state of that.
+constexpr Duration kShortestOutage = 3s;
 
 bool has(const auto& words, std::string_view word) {
   return std::ranges::find(words, word) != words.end();
@@ -190,7 +192,8 @@ void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_wh
       const Verdict verdict = outage.opens() != 0 ? judge_close(owner, outage, now) : judge(outage);
       if (verdict == Verdict::kTell) notices.push_back(tell(owner, outage, now));
       if (verdict != Verdict::kWait) draft[owner] = outage;
-    } else if (is_settled && latest == 0) {
+    } else if (is_settled && latest == 0 &&
+               (outage.resumed() != 0 || now >= to_time(outage.told_ns()) + kShortestOutage)) {
       if (outage.told_ns() != 0) alerts.push_back(end_of(owner, outage, now));
       draft[owner] = std::nullopt;
     }

@@ -93,6 +93,8 @@ struct Cause {
   std::vector<std::string> names;
   std::int64_t last_over;
   bool is_gone = false;
+  /// It may have been rearmed amid an interruption, and another cause explains each silence since.
+  bool is_doubtful = false;
 };
 
 void audit_rule(const AlertHistory& history, const std::string& name,
@@ -112,7 +114,7 @@ void audit_rule(const AlertHistory& history, const std::string& name,
     }
     // A checker that has missed versions may have kept a cause for longer, or for less long.
     const auto is_sure = [&](const Cause& it) {
-      return version - it.last_over <= kRearmSteps &&
+      return !it.is_doubtful && version - it.last_over <= kRearmSteps &&
              !raised.was_interrupted(it.last_over, it.last_over);
     };
     std::erase_if(causes, [&](const Cause& it) {
@@ -133,7 +135,9 @@ void audit_rule(const AlertHistory& history, const std::string& name,
         note("an alert was lost");
       }
       if (alerts > 0) fired.emplace_back(rule, group, history.book_at(version), version);
+      const bool has_several = std::ranges::count_if(causes, is_carried) > 1;
       for (Cause& cause : causes | std::views::filter(is_carried)) {
+        cause.is_doubtful = has_several && !is_sure(cause);
         cause.is_gone |= alerts > 0;
         carried.push_back(&cause);
       }

@@ -1,4 +1,5 @@
 // One outage is one notice to each owner, whoever records it, and a usual close is none.
+#include "risk/findings.hpp"
 #include "sim/cluster/risk_firm.hpp"
 
 namespace comove::sim {
@@ -63,6 +64,26 @@ TEST_P(AnOutage, IsOneNoticeToEachOwnerWhilePublishersFail) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, AnOutage, seeds(3), testing::PrintToStringParamName());
+
+TEST(ASkip, ThatShardsTellOfInTurnIsOneNotice) {
+  TwoOwners firm(1);
+  wire::Alert part;
+  part.set_kind(wire::Alert::INTERRUPTED);
+  part.set_rule("every");
+  part.set_owner("ann");
+  part.set_reason("skipped");
+  part.set_version(count(firm.scenario.now()));
+  for (const char* shard : {"first", "second"}) {
+    risk::Findings findings;
+    findings.add(part);
+    wire::CatalogChange change;
+    findings.leave(shard, change);
+    firm.make(change);
+    firm.world.run_for(1500ms);
+  }
+  firm.world.run_for(3s);
+  EXPECT_THAT(firm.notices("ann"), ElementsAre("skipped", "ended"));
+}
 
 TEST(OutageSabotage, OneThatIsNeverToldIsCaught) {
   TwoOwners firm(1, [](wire::CatalogChange& change) {
