@@ -1,6 +1,7 @@
 #include "exposure/causes.hpp"
 
 #include <algorithm>
+#include <map>
 
 namespace comove::risk {
 namespace {
@@ -22,12 +23,15 @@ bool carries(const Breach& breach, const Cause& cause) {
 std::vector<Ending> rearm(wire::RuleState& state, std::int64_t version, std::int64_t step_s) {
   auto& causes = *state.mutable_causes();
   std::vector<Ending> endings;
+  // By `since`. After a jump of versions, several of one alert go at once.
+  std::map<std::int64_t, Ending> latest;
   for (auto cause = causes.begin(); cause != causes.end();) {
     if (cause->ended() == 0 || version - cause->ended() < kRearmSteps * step_s) {
       ++cause;
       continue;
     }
-    const Ending ending{cause->since(), cause->group(), cause->ended()};
+    Ending& ending = latest[cause->since()];
+    if (cause->ended() >= ending.ended) ending = {cause->since(), cause->group(), cause->ended()};
     cause = causes.erase(cause);
     if (std::ranges::count(causes, ending.since, &Cause::since) == 0) endings.push_back(ending);
   }

@@ -34,5 +34,16 @@ TEST(Causes, EndTheirAlertOnceWhenTheLastHasBeenGoneLongEnough) {
   EXPECT_THAT(state.causes(), IsEmpty());
 }
 
+TEST(Causes, OfOneAlertThatGoAtOnceEndItWithTheLatest) {
+  wire::RuleState state;
+  for (const std::int64_t ended : {217, 215}) {
+    wire::RuleState::Cause& cause = *state.add_causes();
+    cause.set_group(ended - 200);
+    cause.set_since(100);
+    cause.set_ended(ended);
+  }
+  EXPECT_THAT(rearm(state, 300, 1), ElementsAre(FieldsAre(100, 17, 217)));
+}
+
 }  // namespace
 }  // namespace comove::risk
