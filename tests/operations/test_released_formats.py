@@ -26,7 +26,7 @@ from support.small_market import BANKS, ENERGY, LONERS, START, write_prices
 
 RELEASED = Path(__file__).parent / "released"
 SECURED_RELEASES = sorted(RELEASED.glob("*-secured"))
-RELEASES = sorted(set(RELEASED.iterdir()) - set(SECURED_RELEASES))
+RELEASES = sorted([*RELEASED.glob("*[0-9]"), *RELEASED.glob("*-aged")])
 VIEWS = ("default", "slow")
 SYMBOLS = len(ENERGY + BANKS + LONERS)
 SEALED = "*/segment-*-*.*"

@@ -2,6 +2,7 @@
 #include "log/archive/ownership.hpp"
 #include "log/storage/checkpoints.hpp"
 #include "sim/archive/archived.hpp"
+#include "sim/world/seeds.hpp"
 
 namespace comove {
 namespace {
@@ -207,6 +208,35 @@ TEST_P(PlaceThatIsFull, LetsTheOtherCatchUpAndTakeTheUploads) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Either, PlaceThatIsFull, testing::Bool());
+
+class PlacesThatFillUp : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(PlacesThatFillUp, AndFailInTurnsWhileThingsExpireCanAlwaysBeRestoredFrom) {
+  Archived it(GetParam());
+  it.second_url = "second";
+  it.start(5min, 10min);
+  it.rig.world.run_for(2min);
+  const std::array places{it.rig.store, it.rig.second_store};
+  Random& random = it.rig.world.random();
+  for (int round = 0; round < 20; ++round) {
+    for (const auto& place : places) {
+      place->faults = {.fails = std::array{0., 0., 0., 0.05, 1.}[random.below(5)],
+                       .is_full = random.chance(0.3)};
+    }
+    it.rig.world.run_for(it.rig.world.between(10s, 5min));
+    for (const auto& place : places) place->faults = {};
+    for (const auto& place : places) {
+      ASSERT_THAT(archive::find_lost_state(place, archive::load_newest(*place, "main")), IsEmpty());
+    }
+  }
+  it.rig.world.run_for(kSegmentTime);
+  EXPECT_FALSE(it.state().has_lag());
+  EXPECT_GT(it.state().first_marked(), log::kOrigin.index + 1);
+  for (const auto& place : places) EXPECT_THAT(it.damage_in(place), IsEmpty());
+  EXPECT_THAT(it.breaches(), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PlacesThatFillUp, sim::seeds(4));
 
 /// After a restore, only the archive has the positions of two books.
 class ArchivedBook : public testing::Test {

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "log/archive/ownership.hpp"
+#include "log/archive/restore_point.hpp"
 #include "log/storage/checkpoints.hpp"
 #include "log/storage/eras.hpp"
 #include "wire/era.hpp"
@@ -301,7 +302,7 @@ bool Upload::has_expired(const wire::ArchiveRun& run, std::string_view kind) con
     return run.last() >= saved.point() || (kind == kHistory && is_kept(run, marks));
   };
   return is_old && !is_kept(run, log::kept_marks(*checkpoint)) && !is_needed(state) &&
-         !(lagging_point_ && is_needed(lagging_point_->point.state()));
+         std::ranges::none_of(saved_states_, is_needed);
 }
 
 /// The gateways' copies are the last from which damage can be mended, so it is looked for again.
@@ -321,8 +322,12 @@ void Upload::release(Blobs& blobs) {
 }
 
 void Upload::expire(Blobs& blobs) {
-  if (state.has_lag()) {
-    lagging_point_ = find_newest(*places_[state.lag().place()], state.plan().folder());
+  // A place that has caught up keeps its old restore point until a new one is saved.
+  if (places_.size() > 1 && (state.has_lag() || !has_new_point_)) {
+    for (const auto& store : places_) {
+      const auto points = list_points(*store, state.plan().folder());
+      if (!points.empty()) saved_states_.push_back(points.front().state());
+    }
   }
   const auto has_room = [this] { return state.doomed_size() < kMaxDoomed; };
   while (has_room() && state.first_whole() < state.last()) {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "log/archive/inspection.hpp"
-#include "log/archive/restore_point.hpp"
 
 namespace comove::archive {
 
@@ -72,8 +71,8 @@ struct Upload {
   Stores places_;
   /// Whether every one has answered, though one may lag.
   bool reaches_all_ = true;
-  /// The newest restore point of the place that lags, if it has one. It must stay whole.
-  std::optional<Restorable> lagging_point_;
+  /// Those of the places' newest restore points, if they may be older than `state` says.
+  std::vector<wire::ArchiveState> saved_states_;
   bool has_copied_ = false;
   bool has_new_point_ = false;
 };
