@@ -59,8 +59,8 @@ def prices(cluster: LocalCluster, first_s: int, end_s: int, first_time: int) -> 
 
 
 def await_results(cluster: LocalCluster, version: int) -> None:
-    for view in VIEWS:
-        wait_for(lambda view=view: '"digest"' in cluster.get(f"/v1/results/{version}?view={view}")[1])
+    paths = [f"/v1/results/{version}?view={view}" for view in VIEWS]
+    wait_for(lambda: all('"digest"' in cluster.get(path)[1] for path in paths))
 
 
 def observe(cluster: LocalCluster, marks: dict[str, int]) -> dict:
