@@ -68,4 +68,5 @@ async def receive(reader):
 def hello(target, purpose, token_key, protocol=1):
     token = target.credential(token_key).encode()
     fields = {1: protocol, 2: target.id.encode(), 3: b"recorder", 4: purpose, 5: token}
+    fields[250] = 2  # The rules of steps that it knows. With fewer it is given no records.
     return frame({HELLO: fields})
