@@ -86,6 +86,23 @@ TEST_P(PassingOn, GoesOnCommittingIfAnyTwoFollowersFail) {
   EXPECT_EQ(cluster->leader(), leader);
 }
 
+TEST_P(PassingOn, AHandOverWorksThoughItsInvitationOvertakesWhatIsPassedOn) {
+  start(0);
+  cluster->load_period.reset();
+  cluster->world().run_for(100ms);
+  tamper = [](std::size_t from, std::size_t, wire::LogMessage& message) {
+    return !is_passed_on(from, message);
+  };
+  cluster->network().conditions = {.min_delay = 1ms, .max_delay = 1ms};
+  cluster->append(leader);
+  cluster->world().run_for(1ms);
+  cluster->log(leader).hand_over();
+  cluster->world().run_for(5ms);
+  tamper = nullptr;
+  EXPECT_TRUE(cluster->world().run_until(
+      [&] { return cluster->leader().value_or(leader) != leader; }, 50ms));
+}
+
 TEST_P(PassingOn, LeavesOutFollowersOfAnEarlierRelease) {
   start(0);
   tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {

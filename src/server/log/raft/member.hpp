@@ -249,7 +249,8 @@ class Member {
   bool excused_ = false;
   Cadence cadence_;
   Ballot ballot_;
-  /// Waits here, with its sender, until the entries that came before it are on disk.
+  /// Waits here, with its sender, until the entries that were sent before it are on disk. It may
+  /// have overtaken those that are passed on.
   std::optional<std::pair<std::size_t, wire::LogInvitation>> invitation_;
   std::uint64_t ticks_ = 0;
   /// For how many of them the gate has wanted a fence.
