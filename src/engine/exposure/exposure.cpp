@@ -69,16 +69,6 @@ PositionsPtr unit_of_each(const wire::Group& group) {
 
 }  // namespace
 
-void Stake::add(const Position& position) {
-  add(Stake{1, position.value, std::abs(position.value)});
-}
-
-void Stake::add(const Stake& other) {
-  size += other.size;
-  net += other.net;
-  gross += other.gross;
-}
-
 Stake total_of(const Positions& positions) {
   Stake total;
   for (const Position& position : positions) total.add(position);
@@ -93,11 +83,12 @@ Positions unmatched(const Positions& positions, const ReturnHistory* history) {
   return found;
 }
 
-void GroupRisks::move_to(const wire::Result& result, HistoryPtr history) {
+void GroupRisks::move_to(const wire::Result& result, HistoryPtr history, Factors factors) {
   result_ = &result;
   history_ = std::move(history);
   ranks_.clear();
-  factors_.assign(result.groups_size(), std::nullopt);
+  factors_ = factors ? std::move(factors) : std::make_shared<Factors::element_type>();
+  factors_->resize(result.groups_size());
   absl::erase_if(series_, [&](const auto& each) {
     return std::ranges::count(result.groups(), each.first, &wire::Group::id) == 0;
   });
@@ -115,7 +106,7 @@ std::optional<std::size_t> GroupRisks::rank_of(std::uint64_t key) {
 }
 
 std::vector<Stake> GroupRisks::stakes(const Positions& positions) {
-  std::vector<Stake> stakes(factors_.size());
+  std::vector<Stake> stakes(factors_->size());
   for (const Position& position : positions) {
     if (const auto rank = rank_of(position.key)) stakes[*rank].add(position);
   }
@@ -123,27 +114,14 @@ std::vector<Stake> GroupRisks::stakes(const Positions& positions) {
   return stakes;
 }
 
-std::array<Side, 2> GroupRisks::sides(std::size_t rank, const Positions& positions) const {
-  std::array<Side, 2> sides;
-  const wire::Group& group = result_->groups(static_cast<int>(rank));
-  for (std::size_t at = 0; const std::string_view name : wire::members_of(group)) {
-    Side& side = sides.at(wire::is_falling(group, at++) ? 1 : 0);
-    for (const Position& held :
-         std::ranges::equal_range(positions, symbol_key(name), {}, &Position::key)) {
-      (held.value > 0 ? side.longs : side.shorts) += held.value;
-    }
-  }
-  return sides;
-}
-
 double GroupRisks::gain_per_sd(std::size_t rank, std::span<const double> gains) {
   return dot(factor(rank).weights, gains);
 }
 
 const GroupRisks::Factor& GroupRisks::factor(std::size_t rank) {
-  if (factors_[rank]) return *factors_[rank];
-  Factor& factor =
-      factors_[rank].emplace(Factor{.weights = std::vector<double>(history_->length())});
+  std::optional<Factor>& known = (*factors_)[rank];
+  if (known) return *known;
+  Factor& factor = known.emplace(Factor{.weights = std::vector<double>(history_->length())});
   const wire::Group& group = result_->groups(static_cast<int>(rank));
   const std::size_t length = std::min<std::size_t>(result_->window(), history_->length());
   const std::size_t horizon = result_->horizon();

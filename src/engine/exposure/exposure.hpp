@@ -1,7 +1,7 @@
 // What a book has at stake in the groups of a result. See docs/books-and-alerts.md.
 #pragma once
 
-#include <array>
+#include <cmath>
 #include <optional>
 
 #include "comove/result.pb.h"
@@ -15,15 +15,13 @@ struct Stake {
   double net = 0;
   double gross = 0;
 
-  void add(const Position& position);
-  void add(const Stake& other);
+  void add(const Position& position) { add(Stake{1, position.value, std::abs(position.value)}); }
+  void add(const Stake& other) {
+    size += other.size;
+    net += other.net;
+    gross += other.gross;
+  }
   double share_of(const Stake& whole) const { return whole.gross > 0 ? gross / whole.gross : 0; }
-};
-
-/// The sums of the long and of the short positions in one side of a group.
-struct Side {
-  double longs = 0;
-  double shorts = 0;
 };
 
 /// The standard deviation of a group's return over its view's period, as a fraction.
@@ -42,18 +40,24 @@ Positions unmatched(const Positions& positions, const ReturnHistory* history);
 /// The groups of one view's results, one result at a time.
 class GroupRisks {
  public:
+  struct Factor {
+    Deviation deviation;
+    /// By place of the history: what a gain there adds to gain_per_sd().
+    std::vector<double> weights;
+  };
+  /// By rank, those that have been worked out for one result.
+  using Factors = std::shared_ptr<std::vector<std::optional<Factor>>>;
+
   /// The result is borrowed until the next. `history` is of its version, or else null, and then
-  /// deviation() and gain_per_sd() may not be asked.
-  void move_to(const wire::Result& result, HistoryPtr history);
+  /// deviation() and gain_per_sd() may not be asked. Those who read the same result may share
+  /// `factors`.
+  void move_to(const wire::Result& result, HistoryPtr history, Factors factors = nullptr);
 
   /// Of the group that has this instrument.
   std::optional<std::size_t> rank_of(std::uint64_t key);
 
   /// By rank, the positions in each group's members. Last come all the positions together.
   std::vector<Stake> stakes(const Positions& positions);
-
-  /// The rising side, and then the falling one.
-  std::array<Side, 2> sides(std::size_t rank, const Positions& positions) const;
 
   const Deviation& deviation(std::size_t rank) { return factor(rank).deviation; }
 
@@ -65,19 +69,13 @@ class GroupRisks {
   }
 
  private:
-  struct Factor {
-    Deviation deviation;
-    /// By place of the history: what a gain there adds to gain_per_sd().
-    std::vector<double> weights;
-  };
-
   const Factor& factor(std::size_t rank);
 
   const wire::Result* result_ = nullptr;
   HistoryPtr history_;
   /// These two are filled in as they are needed.
   absl::flat_hash_map<std::uint64_t, std::size_t> ranks_;
-  std::vector<std::optional<Factor>> factors_;
+  Factors factors_;
   /// By a group's id, of one unit in each member.
   absl::flat_hash_map<std::uint64_t, GainSeries> series_;
 };

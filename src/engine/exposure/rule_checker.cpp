@@ -38,9 +38,12 @@ wire::Alert::Kind kind_of(const events::Event& event) {
   return event.kind == events::Event::Kind::kGrew ? wire::Alert::GREW : wire::Alert::BROKE_UP;
 }
 
-std::string joined(const wire::Group& group) {
+std::string joined(const wire::Group& group, std::size_t most) {
   std::string names;
-  for (const std::string_view name : wire::members_of(group)) names.append(name).push_back('\n');
+  for (const std::string_view name : wire::members_of(group)) {
+    if (most-- == 0) break;
+    names.append(name).push_back('\n');
+  }
   return names;
 }
 
@@ -78,15 +81,28 @@ bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
 }
 
 void RuleChecker::move_to(const wire::Result& result, std::span<const events::Event> events,
-                          HistoryPtr history) {
+                          HistoryPtr history, GroupRisks::Factors factors) {
   const Version last = std::exchange(version_, to_version(result.version()));
   absl::erase_if(gains_, [&](const auto& each) { return each.second.at() < last; });
   result_ = &result;
   events_ = events;
   history_ = std::move(history);
-  groups_.move_to(result, history_);
+  groups_.move_to(result, history_, std::move(factors));
+  names_.assign(result.groups_size(), {});
   members_.assign(result.groups_size(), {});
   former_books_ = std::exchange(books_, {});
+}
+
+bool RuleChecker::needs_start(const wire::Rule& rule) const {
+  return rule.when() == wire::Rule::SENSITIVITY && !rule.book().empty() && !result_->closed() &&
+         !former_books_.contains(rule.book()) && !books_.contains(rule.book());
+}
+
+void RuleChecker::start(const std::map<std::string, PositionsPtr>& books) {
+  std::vector<std::pair<GainSeries*, PositionsPtr>> all;
+  all.reserve(books.size());
+  for (const auto& [id, positions] : books) all.emplace_back(&books_[id], positions);
+  GainSeries::start_together(history_, all);
 }
 
 std::optional<Version> RuleChecker::past_needed(const wire::Rule& rule,
@@ -161,7 +177,7 @@ std::uint32_t RuleChecker::largest_position(int rank, const Positions& book) {
   return static_cast<std::uint32_t>(std::ranges::max(book, {}, size).key);
 }
 
-wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank) const {
+wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank) {
   const wire::Group& group = result_->groups(rank);
   wire::Alert alert = alert_of(rule, kind, version_);
   alert.set_group(group.id());
@@ -170,7 +186,8 @@ wire::Alert RuleChecker::alert_on(const wire::Rule& rule, wire::Alert::Kind kind
        group.members() | std::views::take(events::GroupOutline::kSampleMembers)) {
     alert.add_sample(name);
   }
-  alert.set_members(joined(group));
+  if (names_[rank].empty()) names_[rank] = joined(group, most_members_);
+  alert.set_members(names_[rank]);
   alert.set_market_neutral(result_->market_neutral());
   return alert;
 }
@@ -307,7 +324,7 @@ void RuleChecker::remember_members() {
     if (!group.has_trend()) continue;
     Listings& listings = listings_[group.id()];
     listings.last = version_;
-    std::string members = joined(group);
+    std::string members = joined(group, most_members_);
     if (!listings.members.empty() && listings.members.rbegin()->second == members) continue;
     listings.members[version_] = std::move(members);
     if (listings.members.size() > kListingsKept) listings.members.erase(listings.members.begin());

@@ -17,6 +17,8 @@ namespace {
 constexpr Duration kAskingPeriod = 200ms;
 /// How often the rules of a silent view are looked over.
 constexpr Duration kSilencePeriod = 1s;
+/// So many books read a step's returns from the cache, and take the thread for some 40 ms.
+constexpr std::size_t kStartedTogether = 128;
 
 constexpr std::string_view kSkipped = "skipped";
 constexpr std::string_view kNoSuchView = "no such view";
@@ -92,10 +94,11 @@ bool Evaluation::lacks_history(const Rules::OfView& rules, Version version) cons
 /// Having fallen behind is no reason to call a book unreadable, but one that was so the last time
 /// must not hold the others up again.
 bool Evaluation::may_wait_late(const Subject& subject, Version version) {
-  auto& [own, since] = subject.view.waiting;
-  if (subject.memory.state.interrupted_from() != 0 || subject.memory.has_told) return false;
-  if (std::exchange(own, version) != version) since = env_.now();
-  return env_.now() < since + kPatience;
+  auto& [own, since, failures] = subject.view.waiting;
+  if (subject.memory.book && !*subject.memory.book) return false;
+  const std::uint64_t failed = sources_.books.failed_reads();
+  if (own != version) subject.view.waiting = {version, env_.now(), failed};
+  return env_.now() < since + (failed == failures ? kPatienceWithReads : kPatience);
 }
 
 /// Those of the later rules are asked for too, so that all are read together.
@@ -110,6 +113,22 @@ void Evaluation::ask_for_books(View& view, const Rules::OfView& rules, Version v
       past_of(view, rule.terms, head, rule.maker, version);
     }
   }
+}
+
+void Evaluation::start_books(const Subject& subject, Version version) {
+  const Rules::OfView& rules = rules_.at(subject.rule.terms.view());
+  std::map<std::string, PositionsPtr> books;
+  auto rule = rules.find(subject.id);
+  for (std::size_t left = 4 * kStartedTogether;
+       left > 0 && rule != rules.end() && books.size() < kStartedTogether; --left, ++rule) {
+    const wire::Rule& terms = rule->second.terms;
+    const HeadPtr head = sources_.books.head_of(terms.book());
+    if (!head || !subject.view.checker.needs_start(terms)) continue;
+    if (const RevisionPtr revision = sources_.books.at(head, version).revision) {
+      books[terms.book()] = {revision, &revision->positions};
+    }
+  }
+  subject.view.checker.start(books);
 }
 
 FoundPast Evaluation::past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
@@ -131,8 +150,9 @@ Evaluation::Progress Evaluation::check_all(View& view, const Rules::OfView& rule
   read_definition(result.view(), view);
   const HistoryPtr history = sources_.market.history_at(version);
   if (const std::tuple own{version, arrival.at, history}; std::exchange(view.begun, own) != own) {
-    view.checker.move_to(
-        result, arrival.events ? *arrival.events : std::span<const events::Event>{}, history);
+    view.checker.move_to(result,
+                         arrival.events ? *arrival.events : std::span<const events::Event>{},
+                         history, arrival.factors);
     view.next_rule.clear();
   }
   const auto first = rules.lower_bound(view.next_rule);
@@ -159,6 +179,7 @@ Evaluation::Progress Evaluation::check_all(View& view, const Rules::OfView& rule
         ask_for_books(view, rules, version);
         return Progress::kWaiting;
       }
+      if (obstacle == kBookComing) subject.memory.book = nullptr;
       if (obstacle == kBookUnreadable) {
         stop(subject, obstacle);
       } else if (!obstacle.empty()) {
@@ -238,11 +259,13 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
     }
     found = past_of(view, terms, rights.book, rights.reader, version);
     if (found.is_coming || found.is_lost) return found.is_lost ? kBookUnreadable : kBookComing;
+    memory.book = revision;
     book = {{revision, &revision->positions},
             rights.book->counts_after(rights.reader),
             found.past.get()};
   }
 
+  if (view.checker.needs_start(terms)) start_books(subject, version);
   wire::RuleState& state = memory.state;
   const std::string before = state.SerializeAsString();
   if (is_part(id) && state.version() != 0 && state.version() <= count(rule.after)) {
@@ -258,6 +281,7 @@ std::string_view Evaluation::check(const Subject& subject, const Rights& rights,
       ++memory.steady_results >= kSteadyResults) {
     alerts.push_back(alert_of(terms, wire::Alert::RESUMED, version));
     alerts.back().set_since(state.interrupted_from());
+    alerts.back().set_reason(state.reason());
     state.clear_interrupted_from();
     state.clear_reason();
   }

@@ -15,6 +15,8 @@ constexpr auto kOtherOutages = std::to_array<std::string_view>({"skipped", "back
 constexpr std::string_view kNotOpened = "not opened";
 /// Rules have resumed this many steps after a market opens.
 constexpr int kStepsToResume = 8;
+/// A rule on every book tells of a skip in each shard, and its parts keep no state of that.
+constexpr Duration kShortestOutage = 3s;
 
 bool has(const auto& words, std::string_view word) {
   return std::ranges::find(words, word) != words.end();
@@ -124,17 +126,12 @@ std::int64_t Outages::missed_from(const std::string& rule) const {
 }
 
 void Outages::fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) const {
-  // By rule, whether its last interruption among these is of an outage.
-  std::map<std::string, bool> latest;
   std::vector<wire::Alert> others;
   for (wire::Alert& alert : alerts) {
-    const bool interrupts = alert.kind() == wire::Alert::INTERRUPTED;
-    if (interrupts) latest[alert.rule()] = is_of_outage(alert.reason());
-    if (interrupts && latest[alert.rule()]) {
+    const bool is_folded = is_of_outage(alert.reason());
+    if (is_folded && alert.kind() == wire::Alert::INTERRUPTED) {
       note_interruption(alert, now, entry_of(alert.owner(), draft));
-    } else if (alert.kind() == wire::Alert::RESUMED &&
-               (latest.contains(alert.rule()) ? latest[alert.rule()]
-                                              : missed_from(alert.rule()) != 0)) {
+    } else if (is_folded) {
       note_resumption(alert, entry_of(alert.owner(), draft));
     } else {
       others.push_back(std::move(alert));
@@ -173,7 +170,7 @@ Outages::Verdict Outages::judge(wire::Outage& outage) {
   return Verdict::kClosed;
 }
 
-void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) {
+void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_whole, Draft& draft) {
   find_witnesses();
   std::map<std::string, wire::Outage> all;
   for (const auto& [key, entry] : catalog_.starting_with(kOutagePrefix)) {
@@ -182,8 +179,8 @@ void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& dra
   for (const auto& [owner, outage] : draft) all[owner] = outage.value();
   std::vector<wire::Alert> notices;
   for (auto& [owner, outage] : all) {
-    // The catalog lacks the states of the rules that have just been folded.
-    const bool is_settled = !draft.contains(owner);
+    // Otherwise the rules' states in the catalog may be behind the outage's entry, or ahead of it.
+    const bool is_settled = is_whole && !draft.contains(owner);
     const auto witness = witnesses_.find(owner);
     const std::int64_t latest = witness != witnesses_.end() ? witness->second.from : 0;
     if (outage.opens() != 0 && is_settled && latest < outage.untold()) {
@@ -195,7 +192,8 @@ void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& dra
       const Verdict verdict = outage.opens() != 0 ? judge_close(owner, outage, now) : judge(outage);
       if (verdict == Verdict::kTell) notices.push_back(tell(owner, outage, now));
       if (verdict != Verdict::kWait) draft[owner] = outage;
-    } else if (is_settled && latest == 0) {
+    } else if (is_settled && latest == 0 &&
+               (outage.resumed() != 0 || now >= to_time(outage.told_ns()) + kShortestOutage)) {
       if (outage.told_ns() != 0) alerts.push_back(end_of(owner, outage, now));
       draft[owner] = std::nullopt;
     }
