@@ -25,6 +25,11 @@ struct Pace {
       steady_since = time;
       batches = 0;
     }
+    // It bears out the earlier leap, but is a leap of its own.
+    if (leap && time > newest + kLongestGap) {
+      believed = std::max(believed, newest);
+      leap = time;
+    }
     newest = std::max(newest, time);
     has_quoted = true;
     if (time <= believed + kCaution || (leap && time >= *leap + kLongestGap)) {
