@@ -40,6 +40,14 @@ Others compiled meanwhile. Equal runs differed by a tenth in processor time and 
 | Entries always passed on (`queued_bytes` of 0) | 42 MB/s for 79, and results 6 ms later, in a run that also logged them every 3 ms | Not kept |
 | Results logged every 2 ms, and a megabyte applied in a turn | 710 records a close for 825, and nothing else that showed | Not kept |
 
+## On the machines
+
+The next runs had these changes and the session's others, on other hosts. In the firm's calm a list's result was logged at 18 ms and committed at 29, where it had been 27 and 60, and the screens had 50 / 137 for 74 / 287.
+Its 60 traced windows showed no period of 10 s. The broker's calm had 107 / 414 for 156 / 355, and two windows around hand-overs set that p99.
+
+One cause was [a lost invitation](bugs/invitation-overtakes-entries.md). Also, eleven of the two runs' fourteen hand-overs for stalls began at 8 to 11%, and one left a sound host for one that then stalled for 26% of the time.
+So stalls that have only just begun now count from 12%, and those of 8% only once the last 10 s had as much. That has not run on machines, and the logs do not say how many of those stalls would have lasted.
+
 ## Wrong guesses
 
 - I expected a record for each stream in each millisecond to be dear. A busy loop already gathers five results in each.

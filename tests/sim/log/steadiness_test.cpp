@@ -87,6 +87,15 @@ TEST_P(Steadiness, ALeaderThatStallsALittleIsNamedButStays) {
   EXPECT_THAT(symptoms(), testing::ElementsAre(std::pair{first, kStalls.name}));
 }
 
+TEST_P(Steadiness, ALeaderThatStallsForATenthOfTheTimeHandsOverOnlyIfThatLasts) {
+  int stalls = 0;
+  for (bool has_moved = false; !has_moved && stalls < 120; ++stalls) {
+    cluster.machine(leader).pause(10ms);
+    has_moved = moves_within(100ms);
+  }
+  EXPECT_THAT(stalls, testing::AllOf(testing::Gt(60), testing::Lt(120)));
+}
+
 TEST_P(Steadiness, ALeaderWithASlowDiskHandsOver) {
   afflict(Ailment::kSlowDisk, leader);
   EXPECT_TRUE(moves_within(3s));

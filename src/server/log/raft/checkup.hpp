@@ -24,6 +24,8 @@ class Checkup {
 
   /// What it has been in both of the last two seconds. A leader is judged by this.
   const wire::Vitals& at_best() const { return at_best_; }
+  /// The share of kVitalsSpan for which its machine has stood still.
+  float usual_stillness() const { return stillness_.share({kVitalsSpan}); }
   /// The worse of those two seconds and of kVitalsSpan. A successor is judged by this, so one that
   /// has ailed must be well for a while before it is trusted again.
   const wire::Vitals& at_worst() const { return at_worst_; }
