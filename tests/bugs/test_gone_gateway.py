@@ -2,11 +2,9 @@
 
 import shutil
 
-import pytest
-
 from operations.test_procedures import send, stored
 from support import comove, json_lines, wait_for
-from support.bugs import promised
+from support.bugs import exact_timing, known_bug, promised
 from support.cluster import frozen
 from support.network import dropping, own_network
 from support.nodes import NodeCluster
@@ -32,10 +30,9 @@ class ZonedCluster(NodeCluster):
         self.file.write_text(FILE + "http_port = 7400\n")
 
 
-# The steps take exact timing too, so they may fail before the promise is reached.
-@pytest.mark.xfail(reason="known bug of gateways that are called gone", strict=False)
+@known_bug("of gateways that are called gone", always=False)
 def test_gateways_that_are_called_gone_acknowledge_nothing_that_is_lost(tmp_path):
-    with own_network(), ZonedCluster(tmp_path, gateway=5) as cluster:
+    with exact_timing(), own_network(), ZonedCluster(tmp_path, gateway=5) as cluster:
         old_file = shutil.copy(cluster.file, tmp_path / "old.toml")
         cluster.stop_nodes(*WEST)
         # North can restart only once east holds its pledge.
@@ -75,5 +72,5 @@ def test_gateways_that_are_called_gone_acknowledge_nothing_that_is_lost(tmp_path
             cluster.spawn("node", "--name", name, "--data", tmp_path / f"127.0.2.{number}")
         cluster.wait_for_gateways()
         symbols = stored(cluster)
-        with promised():
-            assert symbols == ["BEFORE", "AFTER"] + ["PRECIOUS"] * acked
+    with promised():
+        assert symbols == ["BEFORE", "AFTER"] + ["PRECIOUS"] * acked
