@@ -60,6 +60,7 @@ The calm does not change here, where a commit takes a few ms: only machines can 
 - **In a crash** each of a publisher's shards worked out the same vast group's series, which was half of its checking.
 - **Ranking** 10,000 books as they are took 509 ms in the median, and 307 and 342 with one look-up for each position in place of two. As they were a minute before, it stayed at 800 to 1,050.
 - **The leader.** A batch of trades had a condition for each book, which the leader and every follower looked up, and which any fold of one of them broke. It now has two: no book has been dropped or shared otherwise, and nothing restored.
+  A second reader found what that lost: a batch that was given up could undo a later `PUT`. So any change of a book breaks the first condition too, but at most once a second, or a load of many books would starve the trades.
   That look-up was 7% of the gateways' main threads in the first profile. But the busiest one took 449 ms a second before, and 494 and 492 after, so these runs show no gain there.
 
 ## Not done

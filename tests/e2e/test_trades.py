@@ -1,14 +1,20 @@
 """Trades in batches and from a stream, on real processes."""
 
+import contextlib
+import json
 import random
+import select
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 
 import pytest
 
 from support import LocalCluster, json_lines, wait_for
 from support.api import ask, get
+from support.cluster import frozen
+from support.network import dropping, own_network
 from support.small_market import start_feed
 
 
@@ -242,3 +248,40 @@ def test_a_publisher_reads_more_books_than_one_query_can_name(cluster, tmp_path)
     for publisher in (0, 1):
         status, answer, _ = ask(cluster, "GET", "/v1/books", publisher=publisher)
         assert status == 200 and names <= {book["name"] for book in answer["books"]}
+
+
+def connections_of(node):
+    """The bytes that wait in each of its connections, by their own ports."""
+    rows = subprocess.check_output(["ss", "-Htnp"], text=True).splitlines()
+    return {int(cells[3].rpartition(":")[2]): int(cells[2])
+            for cells in map(str.split, rows) if f"pid={node['pid']}," in cells[-1]}
+
+
+@pytest.mark.parametrize("positions", [{"XOM": 2}, {"OLD": 1}], ids=["new", "as before"])
+def test_a_batch_that_was_given_up_undoes_no_later_change(tmp_path, positions):
+    late = {"XOM": 1} | {f"FILLER{number}": 1 for number in range(2000)}
+    with own_network(), LocalCluster(tmp_path, "--searchers", 1) as cluster:
+        put(cluster, "a", "b")
+        node = cluster.nodes("publisher")[0]
+        other = get(cluster, "/v1/cluster")["publishers"][1].removeprefix("http://")
+        ports = ", ".join(str(port) for port in connections_of(node) if port != cluster.port)
+        # Our own connections may get the same ports.
+        cut = f"tcp sport {{ {ports} }} tcp dport != {{ {cluster.port}, {other.split(':')[1]} }}"
+        with contextlib.ExitStack() as trouble:
+            trouble.enter_context(dropping(cut))
+            with contextlib.closing(HTTPConnection("127.0.0.1", cluster.port)) as first:
+                first.request("PATCH", "/v1/books", json.dumps({"books": {"a": late}}))
+                wait_for(lambda: max(connections_of(node).values(), default=0) > 10_000
+                         or select.select([first.sock], [], [], 0)[0])
+                trouble.enter_context(frozen([node]))
+                time.sleep(2)  # The caller's patience.
+
+            def replace():
+                with contextlib.closing(HTTPConnection(other)) as second:
+                    second.request("PUT", "/v1/books/a", json.dumps({"positions": positions}))
+                    return second.getresponse().status == 200
+
+            wait_for(replace)
+        # A publisher sends the next batch once the last is decided.
+        wait_for(lambda: trade(cluster, {"b": {"XOM": 1}})[0] == 200)
+        assert held(cluster, "a") == positions

@@ -26,6 +26,17 @@ constexpr std::size_t kReadAhead = 2048;
 constexpr std::size_t kPositionsInASlice = 40'000;
 constexpr std::size_t kPositionsBesideRules = 2000;
 constexpr std::size_t kComingWeight = 10;
+/// No caller gives a batch of trades up sooner.
+constexpr Duration kLeastPatience = 1s;
+
+/// Voids the batches that have been on their way for kLeastPatience, or one that was given up could
+/// undo this change. To void them all would starve trades while many books are loaded.
+void fence_late_batches(const Catalog& catalog, UnixNanos now, wire::CatalogChange& change) {
+  const wire::CatalogEntry* fence = catalog.find(risk::kBookAccessKey);
+  if (fence == nullptr || std::chrono::abs(now - to_time(fence->written_ns())) >= kLeastPatience) {
+    change.add_writes()->set_key(risk::kBookAccessKey);
+  }
+}
 
 json::object describe_lost(const users::Caller& who, const risk::BookHead& head) {
   return {{"name", documents::name_of(head.id())},
@@ -124,6 +135,7 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
         describe(call.who, *present->head, present->positions, thing), present->head->revision));
     // It is so only until the next trade.
     same.change.mutable_conditions()->Swap(draft.change.mutable_conditions());
+    fence_late_batches(catalog(), registry_.now(), same.change);
     return same;
   }
   if (!is_as_expected) return changed("book", call.name);
@@ -137,6 +149,8 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   if (held != nullptr) (*draft.change.add_writes() = *held).set_removed(body.shares.has_value());
   if (former && thing.shares != former->thing().shares) {
     draft.change.add_writes()->set_key(risk::kBookAccessKey);
+  } else if (former) {
+    fence_late_batches(catalog(), registry_.now(), draft.change);
   }
   books.expect(wanted);
   const auto answer = [=, this, who = call.who](wire::CatalogEntry entry) {
