@@ -14,6 +14,7 @@ class DeepQueue : public testing::TestWithParam<std::uint64_t> {
     cluster.load_period = 20ms;
     cluster.settle();
     cluster.tamper = [this](std::size_t, std::size_t, wire::LogMessage& message) {
+      if (message.has_append()) announced = Duration(message.append().patience_ns());
       if (!message.append().entries().empty()) drains_at = world.elapsed() + kDepth;
       return true;
     };
@@ -27,6 +28,8 @@ class DeepQueue : public testing::TestWithParam<std::uint64_t> {
 
   static constexpr Duration kDepth = 300ms;
   Duration drains_at{};
+  Duration announced{};
+  bool has_stood = false;
   LogCluster cluster{GetParam(), 5, Config{}};
   sim::World& world = cluster.world();
 };
@@ -42,9 +45,14 @@ TEST_P(DeepQueue, OnceItHasGoneALostLeaderIsReplacedAsSoonAsEver) {
   world.run_for(20s);
   cluster.network().conditions.distance = nullptr;
   world.run_for(55s);
+  EXPECT_GT(announced, 0ms);
+  cluster.tamper = [this](std::size_t, std::size_t, wire::LogMessage& message) {
+    has_stood |= message.has_vote_request();
+    return true;
+  };
   cluster.machine(cluster.settle()).lose_power();
-  world.run_for(10ms);
-  EXPECT_TRUE(cluster.commits(1, 100ms));
+  EXPECT_TRUE(world.run_until([this] { return has_stood; }, announced + 10ms));
+  EXPECT_TRUE(cluster.commits(1, 2 * Config{}.election_timeout));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, DeepQueue, sim::seeds(4), testing::PrintToStringParamName());
