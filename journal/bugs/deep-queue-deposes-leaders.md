@@ -15,6 +15,6 @@ Session 4. **Found by** a model that tested with all nodes behind one queue of 4
 | A reign measured from one election to the next | In two runs of three the elections themselves took over a second, so no reign counted as brief. |
 
 **Test.** `DeepQueue.ALeaderLastsInTheEnd` failed on all four seeds without it. The test after it shows that failovers become quick again.
-It first asked for a commit within 110 ms, which 3 new seeds of 200 missed. Failovers with no queue before them had the same spread, up to 152 ms. So it now asks that a follower stand as the short patience ends.
+It first asked for a commit within 110 ms, which 3 new seeds of 200 missed. Failovers with no queue before them had the same spread, up to 152 ms. So it now asks that the patience be 15 to 30 ms again, that a follower stand as it ends, and for a commit within 200.
 
 **Cost.** For up to 50 s after such a spell, a silent leader is replaced up to 2.4 s later. A killed one is replaced as soon as ever.

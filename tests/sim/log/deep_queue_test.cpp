@@ -45,14 +45,15 @@ TEST_P(DeepQueue, OnceItHasGoneALostLeaderIsReplacedAsSoonAsEver) {
   world.run_for(20s);
   cluster.network().conditions.distance = nullptr;
   world.run_for(55s);
-  EXPECT_GT(announced, 0ms);
+  EXPECT_THAT(announced, testing::AllOf(testing::Ge(15ms), testing::Le(30ms)));
   cluster.tamper = [this](std::size_t, std::size_t, wire::LogMessage& message) {
     has_stood |= message.has_vote_request();
     return true;
   };
   cluster.machine(cluster.settle()).lose_power();
+  const Duration lost_at = world.elapsed();
   EXPECT_TRUE(world.run_until([this] { return has_stood; }, announced + 10ms));
-  EXPECT_TRUE(cluster.commits(1, 2 * Config{}.election_timeout));
+  EXPECT_TRUE(cluster.commits(1, 200ms - (world.elapsed() - lost_at)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, DeepQueue, sim::seeds(4), testing::PrintToStringParamName());
