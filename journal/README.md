@@ -12,6 +12,7 @@ options that lost.
 | [quick-ci](quick-ci.md) | Where CI's time went, and what is reused, shared or run side by side |
 | [shelved-work](shelved-work.md) | Books, alerts, Kafka and the archive, while they were not in the product |
 | [the-merge](the-merge.md) | Bringing those back as 0.8.0, and what is still open |
+| [state-of-0.8.0](state-of-0.8.0.md) | Each goal with its figure, the open bugs, the untried leads, and the version of each stored format |
 | [manual-and-spec](manual-and-spec.md) | Parting the manual from the exact rules |
 | [figures](figures) | The full tables of measurements, with their methods |
 
@@ -45,6 +46,7 @@ options that lost.
 | [split-tables](split-tables.md) | Splits from a table, a column or a person, which prices only confirm |
 | [schemas](schemas.md) | A file proves its schema, and the reader obeys it |
 | [one-list-reader](one-list-reader.md) | One reader of pasted lists, which the market's symbols guide |
+| [last-wrong-inputs](last-wrong-inputs.md) | Venues that fall silent, a stepped clock, a second column of symbols, and files as people save them |
 | [mixed-series](mixed-series.md) | Finding the column that splits a symbol's rows into steadier series, without false alarms |
 | [unclear-bars](unclear-bars.md) | One check for bars that repeat, jump or lie a step apart; and holidays |
 | [rows-date-themselves](rows-date-themselves.md) | A row has one date alone and among others, or the reader asks; and whole archives |
@@ -112,6 +114,7 @@ options that lost.
 | [one-graph-a-machine](one-graph-a-machine.md) | One copy of the graph for all of a machine's searchers |
 | [searcher-priority](searcher-priority.md) | What the searchers' scheduling class costs the gateways |
 | [wide-markets](wide-markets.md) | The judges' worst versions at 100,000 instruments |
+| [late-judges](late-judges.md) | Keeping the groups of a judge that is behind as large as a prompt one's |
 | [judges-memory](judges-memory.md) | Whether a judge's memory stops growing |
 
 ## The log
@@ -139,6 +142,8 @@ options that lost.
 | [archive](archive.md) | Years of the log in object storage, backups, and the index of groups |
 | [archive-safety](archive-safety.md) | An archive that may be the only copy |
 | [searching-history](searching-history.md) | The index of groups and events |
+| [the-leaders-loop](the-leaders-loop.md) | What kept the leader's loop busy all through the second |
+| [last-stored-bugs](last-stored-bugs.md) | A take-over past an unread place, a full place, and lost books |
 | [retention](retention.md) | Keeping steps and results after their quotes are deleted |
 | [results-as-edits](results-as-edits.md) | What a list result's bytes are, and how they were cut to a third |
 | [entries-passed-on](entries-passed-on.md) | Followers that carry the leader's entries while its way out is full |
@@ -186,6 +191,9 @@ options that lost.
 | [homes-and-crowds](homes-and-crowds.md) | Homes for list views, and crowds that call at once |
 | [gains](gains.md) | A book's gain or loss, and rules on it |
 | [the-inbox](the-inbox.md) | Marks, ends, bursts, one notice for an outage, and telling a usual close |
+| [alerts-in-a-crash](alerts-in-a-crash.md) | Why a crash's alerts took a minute |
+| [misprints-and-closes](misprints-and-closes.md) | Gains across a misprint, and a feed that dies just before the close |
+| [late-for-all](late-for-all.md) | Why screens stay with their publishers when a version is late everywhere |
 
 ## Running a cluster
 
@@ -204,6 +212,7 @@ options that lost.
 | [network-edge](network-edge.md) | What one client can cost a node |
 | [scaling](scaling.md) | Following the bottleneck on real machines |
 | [broker-on-machines](broker-on-machines.md) | The broker's load on 15 machines |
+| [last-runs-on-machines](last-runs-on-machines.md) | The firm and the broker on 15 machines, with the last builds of 0.8.0 |
 | [deployment](deployment.md) | Pods, secrets, certificates and Parquet |
 
 ## Testing
@@ -661,6 +670,7 @@ Those that are still open are in the README's known issues.
 | [253-editor-drops-a-column](bugs/253-editor-drops-a-column.md) | The list editor left out half of a paste, in silence |
 | [254-list-keeps-typed-spelling](bugs/254-list-keeps-typed-spelling.md) | A list that was made on a page with no result kept its lower case |
 | [255-outside-the-list](bugs/255-outside-the-list.md) | A symbol outside a view's list was said not to have moved |
+| [audit-believed-a-second-leap](bugs/audit-believed-a-second-leap.md) | The simulator's audit, not the gateway, was wrong about an overdue line |
 | [256-double-click-drops](bugs/256-double-click-drops.md) | A double click on Drop dropped the view |
 | [257-dropped-view-stays-on-show](bugs/257-dropped-view-stays-on-show.md) | The groups of a view that had just been dropped stayed on show |
 | [258-definition-squeezed-out](bugs/258-definition-squeezed-out.md) | A list's definition was 0 px wide, and the name `..` got a false refusal |
@@ -860,6 +870,8 @@ Those that are still open are in the README's known issues.
 | [sound-files-refused-as-joined](bugs/sound-files-refused-as-joined.md) | Sound files were refused as joined, and some joined ones were still misread |
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
 | [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock was before the certificate's start never joined, and `status` called an expired one down |
+| [deep-queue-deposes-leaders](bugs/deep-queue-deposes-leaders.md) | A backfill through a deep queue left the log with no lasting leader |
+| [invitation-overtakes-entries](bugs/invitation-overtakes-entries.md) | A hand-over failed while followers passed entries on |
 | [clock-wraps-with-the-newest-first](bugs/clock-wraps-with-the-newest-first.md) | A clock that turns back went unseen if the newest row came first |
 | [stray-comma-in-a-list](bugs/stray-comma-in-a-list.md) | A stray comma or round brackets cost a list its symbols |
 | [footer-and-prefix-in-a-list](bugs/footer-and-prefix-in-a-list.md) | A list took a footer for a symbol, and refused names that 0.6.0 read |
