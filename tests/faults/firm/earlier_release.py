@@ -176,7 +176,9 @@ class Upgrade(Verdict):
         self.load.send_signal(signal.SIGINT)
         self.watch.terminate()
         [load] = json_lines(self.load.communicate()[0])
-        self.hold("the C++ producer goes on", self.compiled.communicate()[0] == f"{self.sent}\n")
+        said = self.compiled.communicate()[0]  # The client's warnings, and then the count.
+        self.hold("the C++ producer goes on", said.split()[-1:] == [str(self.sent)], said)
+        world.say(said)
         self.hold("the load goes on", load["sent"] == load["acked"] > 0, load)
         notes = json_lines((world.folder / "record").read_text())
         for note in notes:
