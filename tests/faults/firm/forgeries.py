@@ -83,7 +83,7 @@ FORGERIES = {
     "true: gains": (_of("past gains"),
                     lambda n: [it.update(gain=it["gain"] + 999) for it in n[0]["answer"]["books"]]),
     "true: residual groups": (_of("past unwinds"), lambda n: [
-        it["groups"][0]["members"].pop() for it in n[0]["answer"]["results"]]),
+        group["members"].pop() for it in n[0]["answer"]["results"] for group in it["groups"][:1]]),
     "durable: marks": (_of("marked"), _drop),
     "private: a dismissed user's rules": (_of("client's alerts"), lambda n: [
         it["answer"]["alerts"].append({"kind": "crowd"}) for it in n]),
