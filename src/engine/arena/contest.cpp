@@ -122,7 +122,7 @@ Ring::Places Contest::list_near(const Ring& ring, Places outsiders, std::size_t 
     for (std::size_t i = 0; i < outsiders.size(); ++i) {
       const std::uint32_t place = outsiders[i];
       const std::uint64_t word = misses_[i].sure & is_member_[b];
-      std::uint16_t* next = &missed_[place * missed_stride_ + counts_[place]];
+      std::uint16_t* next = missed_.data() + place * missed_stride_ + counts_[place];
       counts_[place] += word == 0 ? 0 : std::popcount(word);
       if (counts_[place] > most_misses) continue;
       outsiders[kept++] = place;
