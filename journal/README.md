@@ -10,6 +10,7 @@ options that lost.
 | Entry | About |
 |---|---|
 | [quick-ci](quick-ci.md) | Where CI's time went, and what is reused, shared or run side by side |
+| [steady-tests](steady-tests.md) | Tests that failed by chance, and why |
 | [shelved-work](shelved-work.md) | Books, alerts, Kafka and the archive, while they were not in the product |
 | [the-merge](the-merge.md) | Bringing those back as 0.8.0, and what is still open |
 | [state-of-0.8.0](state-of-0.8.0.md) | Each goal with its figure, the open bugs, the untried leads, and the version of each stored format |
