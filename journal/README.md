@@ -14,6 +14,7 @@ options that lost.
 | [shelved-work](shelved-work.md) | Books, alerts, Kafka and the archive, while they were not in the product |
 | [the-merge](the-merge.md) | Bringing those back as 0.8.0, and what is still open |
 | [state-of-0.8.0](state-of-0.8.0.md) | Each goal with its figure, the open bugs, the untried leads, and the version of each stored format |
+| [baseline-0.8.0](baseline-0.8.0.md) | Release 0.8.0 against 0.7.0 and the first complete version, on one machine |
 | [manual-and-spec](manual-and-spec.md) | Parting the manual from the exact rules |
 | [figures](figures) | The full tables of measurements, with their methods |
 
@@ -246,6 +247,7 @@ options that lost.
 | [last-known-issues](last-known-issues.md) | The last fixes of losses and wrong answers, and what no rule closes |
 | [state-0.6.0](state-0.6.0.md) | Where the shelved work stood: its goals, open bugs and formats |
 | [outside-check-session-3](outside-check-session-3.md) | Edits, trades, gains and residuals, tried from outside |
+| [outside-check-of-0.8](outside-check-of-0.8.md) | Each promise, with trades, gains, crowds, recorders and an upgrade from 0.7.0; a restore that a recorder missed |
 
 ## Not in the product
 
@@ -872,6 +874,7 @@ Those that are still open are in the README's known issues.
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
 | [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock was before the certificate's start never joined, and `status` called an expired one down |
 | [deep-queue-deposes-leaders](bugs/deep-queue-deposes-leaders.md) | A backfill through a deep queue left the log with no lasting leader |
+| [founding-that-never-starts](bugs/founding-that-never-starts.md) | Faults around a founding can leave a restored log gated. It is open. |
 | [invitation-overtakes-entries](bugs/invitation-overtakes-entries.md) | A hand-over failed while followers passed entries on |
 | [clock-wraps-with-the-newest-first](bugs/clock-wraps-with-the-newest-first.md) | A clock that turns back went unseen if the newest row came first |
 | [stray-comma-in-a-list](bugs/stray-comma-in-a-list.md) | A stray comma or round brackets cost a list its symbols |

@@ -487,7 +487,7 @@ def moves(world: World, people: People) -> None:
     crowd = subprocess.Popen([sys.executable, "-m", "faults.firm.crowd", world.folder],
                              stdout=subprocess.PIPE, stdin=subprocess.PIPE, text=True)
     time.sleep(12)
-    for host in people.draw.sample(world.publishers, 3):
+    for host in people.draw.sample(world.publishers, len(world.publishers)):
         world.say(f"{host} is lost, returns, and is paused as screens move to it")
         with world.lost([world.machine(host)]):
             time.sleep(8)

@@ -445,9 +445,14 @@ LogCluster::Backup LogCluster::back_up(std::size_t rank) {
   Backup backup{disk(rank).durable_image()};
   sim::Disk copy(world_.random());
   copy.restore(backup.image);
-  wire::LogCheckpoint checkpoint;
-  Folder(copy, "test").load("checkpoint", checkpoint);
-  backup.truth = {truth_.begin(), truth_.upper_bound(checkpoint.index())};
+  // The copy may be taken when only one of the two has been written.
+  Index covered = 0;
+  for (const char* name : {"checkpoint", "checkpoint-spare"}) {
+    wire::LogCheckpoint checkpoint;
+    Folder(copy, "test").load(name, checkpoint);
+    covered = std::max<Index>(covered, checkpoint.index());
+  }
+  backup.truth = {truth_.begin(), truth_.upper_bound(covered)};
   backup.roster = roster();
   return backup;
 }

@@ -1,4 +1,6 @@
 // A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "base/error.hpp"
@@ -586,6 +588,16 @@ class RandomLossyRestores : public LossyRestore, public testing::WithParamInterf
     }
   }
 
+  void join_beyond_late_damage() {
+    spoil_after_the_checkpoint(GetParam() % 6, GetParam(), 5);
+    owe(0);
+    owe(1);
+    cluster->roll_back(folders);
+    disturb();
+    cluster->join({}, [this] { disturb(); });
+    disturb();
+  }
+
   std::size_t newest = 0;
 };
 
@@ -611,17 +623,25 @@ TEST_P(RandomLossyRestores, KeepWhatIsSoundThroughAnyFault) {
 }
 
 TEST_P(RandomLossyRestores, JoinWhatLiesBeyondLateDamageThroughAnyFault) {
-  spoil_after_the_checkpoint(GetParam() % 6, GetParam(), 5);
-  owe(0);
-  owe(1);
-  cluster->roll_back(folders);
-  disturb();
-  cluster->join({}, [this] { disturb(); });
-  disturb();
+  join_beyond_late_damage();
   EXPECT_EQ(check(), "");
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, RandomLossyRestores, sim::seeds(60));
+
+using UnluckyFounding = RandomLossyRestores;
+
+TEST_P(UnluckyFounding, IsYetToStartTheLogWithoutASecondRestore) {
+  join_beyond_late_damage();
+  cluster->load_period = 5ms;
+  // Expected to fail, as the README's known issues say.
+  const bool starts = cluster->commits(20, 20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts), "starts");
+  cluster->join();
+  EXPECT_EQ(check(), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Known, UnluckyFounding, testing::Values(812'219, 814'869));
 
 }  // namespace
 }  // namespace comove::log
