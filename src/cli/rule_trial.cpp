@@ -16,7 +16,7 @@
 #include "cli/positions_file.hpp"
 #include "cli/saved_text.hpp"
 #include "comove/step.pb.h"
-#include "risk/alert_json.hpp"
+#include "risk/delivery/alert_json.hpp"
 #include "risk/json.hpp"
 #include "screen/json.hpp"
 #include "view/digest.hpp"

@@ -7,7 +7,7 @@
 
 #include "documents/documents.hpp"
 #include "http/access.hpp"
-#include "risk/book.hpp"
+#include "risk/books/book.hpp"
 #include "screen/json.hpp"
 #include "users/keyring.hpp"
 #include "users/view_rights.hpp"

@@ -13,7 +13,7 @@
 #include "base/text.hpp"
 #include "documents/request_body.hpp"
 #include "exposure/rule_checker.hpp"
-#include "risk/post.hpp"
+#include "risk/delivery/post.hpp"
 #include "screen/json.hpp"
 
 namespace comove::risk {

@@ -8,8 +8,8 @@
 #include <string_view>
 #include <vector>
 
-#include "risk/alert_json.hpp"
-#include "risk/book.hpp"
+#include "risk/books/book.hpp"
+#include "risk/delivery/alert_json.hpp"
 
 namespace comove::risk {
 

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "risk/findings.hpp"
+#include "risk/checking/findings.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
 

@@ -7,10 +7,10 @@
 #include <string>
 #include <vector>
 
-#include "risk/alerter.hpp"
+#include "risk/books/folder.hpp"
+#include "risk/checking/alerter.hpp"
 #include "risk/factor_fitter.hpp"
-#include "risk/folder.hpp"
-#include "risk/gains.hpp"
+#include "risk/gains/gains.hpp"
 
 namespace comove::risk {
 

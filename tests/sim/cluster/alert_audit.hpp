@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "comove/result.pb.h"
-#include "risk/book.hpp"
+#include "risk/books/book.hpp"
 
 namespace comove::sim {
 

@@ -1,5 +1,5 @@
 // Books and rules, from a trader's changes to the destinations that take the alerts.
-#include "risk/findings.hpp"
+#include "risk/checking/findings.hpp"
 #include "sim/cluster/risk_firm.hpp"
 
 namespace comove::sim {

@@ -4,8 +4,8 @@
 
 #include "base/random.hpp"
 #include "client/catalog_client.hpp"
-#include "risk/books.hpp"
-#include "risk/rules.hpp"
+#include "risk/books/books.hpp"
+#include "risk/checking/rules.hpp"
 
 namespace comove::sim {
 

@@ -1,5 +1,5 @@
 // One outage is one notice to each owner, whoever records it, and a usual close is none.
-#include "risk/findings.hpp"
+#include "risk/checking/findings.hpp"
 #include "sim/cluster/risk_firm.hpp"
 
 namespace comove::sim {

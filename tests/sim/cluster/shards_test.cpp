@@ -1,5 +1,5 @@
 // How publishers share the rules out, and rules that cover each book.
-#include "risk/findings.hpp"
+#include "risk/checking/findings.hpp"
 #include "sim/cluster/risk_firm.hpp"
 
 namespace comove::sim {

@@ -1,6 +1,6 @@
 #include "http/jobs.hpp"
 
-#include "risk/rules.hpp"
+#include "risk/checking/rules.hpp"
 #include "sim/gateway/firm.hpp"
 #include "sim/world/seeds.hpp"
 

@@ -1,4 +1,4 @@
-#include "risk/closes.hpp"
+#include "risk/checking/closes.hpp"
 
 #include <gtest/gtest.h>
 

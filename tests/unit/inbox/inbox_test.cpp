@@ -1,4 +1,4 @@
-#include "risk/inbox.hpp"
+#include "risk/delivery/inbox.hpp"
 
 #include <gmock/gmock.h>
 

@@ -6,7 +6,7 @@
 #include <string_view>
 
 #include "http/message.hpp"
-#include "risk/books.hpp"
+#include "risk/books/books.hpp"
 
 namespace comove::http {
 

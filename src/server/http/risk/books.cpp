@@ -7,7 +7,7 @@
 
 #include "http/risk/book_limits.hpp"
 #include "http/risk/risk_api.hpp"
-#include "risk/reports.hpp"
+#include "risk/gains/reports.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
 

@@ -1,5 +1,5 @@
 // The part of RiskApi that is about alerts: their stream, and the inbox.
-#include "risk/inbox.hpp"
+#include "risk/delivery/inbox.hpp"
 
 #include <absl/container/flat_hash_set.h>
 

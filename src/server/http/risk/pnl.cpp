@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "http/risk/risk_api.hpp"
-#include "risk/gain_report.hpp"
+#include "risk/gains/gain_report.hpp"
 #include "screen/encode.hpp"
 
 namespace comove::http {

@@ -8,10 +8,10 @@
 #include "history/history.hpp"
 #include "http/jobs.hpp"
 #include "http/routes.hpp"
-#include "risk/inbox.hpp"
+#include "risk/books/trades_body.hpp"
+#include "risk/delivery/inbox.hpp"
 #include "risk/json.hpp"
 #include "risk/service.hpp"
-#include "risk/trades_body.hpp"
 
 namespace comove::http {
 

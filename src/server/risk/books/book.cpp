@@ -1,0 +1,274 @@
+#include "risk/books/book.hpp"
+
+#include <algorithm>
+#include <tuple>
+#include <utility>
+
+#include "base/error.hpp"
+#include "catalog/list_view.hpp"
+#include "view/digest.hpp"
+
+namespace comove::risk {
+namespace {
+
+/// An entry holds this many changed positions. With more, the whole book is attached anew.
+constexpr std::size_t kMostChanges = 32;
+
+/// A stored name may have become an alias since.
+void add_missing(const Positions& positions, const Aliases& aliases, Values& values) {
+  Values stored;
+  for (const Position& position : positions) {
+    stored[std::string{aliases.symbol_of(position.symbol)}] += position.value;
+  }
+  values.merge(stored);
+}
+
+void append(const wire::Positions& packed, const Aliases& aliases, Positions& positions) {
+  for_each_position(packed, [&](std::string_view symbol, double value) {
+    positions.push_back({aliases.key_of(symbol), value, symbol});
+  });
+}
+
+std::uint64_t hash_of(std::string_view id, std::string_view attachment) {
+  return lists::stable_hash(attachment, lists::stable_hash(id));
+}
+
+/// The bytes by which a wire::Trades names the book.
+std::string mention_of(std::string_view id) {
+  wire::Trades::OfBook named;
+  named.set_book(std::string{id});
+  return named.SerializeAsString();
+}
+
+/// What has changed since the head's attachment, once the trades are made.
+Values changes_after(const BookHead& head, Trades trades, const Aliases& aliases) {
+  Values values;
+  const auto set = [&](std::string_view name, double value) {
+    values.insert_or_assign(std::string{aliases.symbol_of(name)}, value);
+  };
+  for_each_position(head.book.changes(), set);
+  for (const Trade& trade : trades) for_each_position(*trade.positions, set);
+  return values;
+}
+
+/// Gives the book these positions as a new attachment, which it returns.
+wire::Positions attach(std::string_view id, Values values, wire::Book& book,
+                       wire::CatalogEntry& entry) {
+  std::erase_if(values, [](const auto& each) { return each.second == 0; });
+  wire::Positions base = pack(values);
+  entry.set_attachment(base.SerializeAsString());
+  book.set_base(values.empty() ? 0 : hash_of(id, entry.attachment()));
+  book.clear_changes();
+  return base;
+}
+
+/// For a share that the book's next revision is to have.
+std::int64_t shared_after(const wire::Book& book, const std::string& share, Version shown) {
+  const auto at = static_cast<int>(std::ranges::find(book.shares(), share) - book.shares().begin());
+  if (at == book.shares_size()) return count(shown);
+  return at < book.shared_after_size() ? book.shared_after(at) : 0;
+}
+
+/// Makes the change replace `former`, which is null for a new book, if that is still there.
+void succeed(const BookHead* former, Trades trades, const std::string& key, wire::Book& book,
+             wire::CatalogChange& change) {
+  wire::CatalogChange::Condition& unchanged = *change.add_conditions();
+  unchanged.set_key(key);
+  if (former == nullptr) return;
+  unchanged.set_revision(former->entry.revision());
+  wire::FormerBook past;
+  for (const Trade& trade : trades) {
+    wire::FormerBook::Traded& traded = *past.add_trades();
+    traded.set_revision(trade.revision);
+    traded.set_sealed(trade.sealed);
+    *traded.mutable_positions() = *trade.positions;
+  }
+  link_to(former->entry, book, change, std::move(past));
+}
+
+}  // namespace
+
+Values by_symbol(const Values& given, const Aliases& aliases) {
+  Values values;
+  for (const auto& [name, value] : given) {
+    const std::size_t size = values.size();
+    values.emplace_hint(values.end(), aliases.symbol_of(name), value);
+    if (values.size() == size) {
+      throw Error("{} is given twice, under two names; give its net position once",
+                  aliases.symbol_of(name));
+    }
+  }
+  return values;
+}
+
+wire::Positions pack(const Values& values) {
+  wire::Positions packed;
+  for (const auto& [symbol, value] : values) {
+    packed.mutable_symbols()->append(symbol).push_back('\n');
+    packed.add_values(value);
+  }
+  return packed;
+}
+
+void Aliases::add(std::string_view alias, std::string_view symbol) {
+  symbols_[symbol_key(alias)] = symbol;
+}
+
+std::string_view Aliases::symbol_of(std::string_view name) const {
+  const auto found = symbols_.empty() ? symbols_.end() : symbols_.find(symbol_key(name));
+  return found != symbols_.end() ? found->second : name;
+}
+
+std::uint64_t Aliases::key_of(std::string_view name) const { return symbol_key(symbol_of(name)); }
+
+BookHead::BookHead(wire::CatalogEntry stored) : entry(std::move(stored)) {
+  book.ParseFromString(entry.value());
+  revision = revision_of(entry, book);
+  sealed = sealed_of(entry, book);
+  thing_ = {users::Thing::Kind::kBook, book.owner(), {book.shares().begin(), book.shares().end()}};
+}
+
+bool BookHead::existed_at(Version version) const {
+  if (book.made_at() != 0) return book.made_at() <= count(version);
+  return (book.earlier().empty() ? entry.sealed() : book.earlier(0).sealed()) <= count(version);
+}
+
+Version BookHead::counts_after(const users::Caller& who) const {
+  users::Thing only{users::Thing::Kind::kBook, book.owner()};
+  std::int64_t shared = users::may(who, users::Action::kRead, only) ? 0 : INT64_MAX;
+  for (int at = 0; at < book.shares_size(); ++at) {
+    only.shares = {book.shares(at)};
+    if (users::may(who, users::Action::kRead, only)) {
+      shared = std::min(shared, at < book.shared_after_size() ? book.shared_after(at) : 0);
+    }
+  }
+  return to_version(std::max(shared, book.earlier().empty() ? sealed : book.earlier(0).sealed()));
+}
+
+BasePtr base_of(const BookHead& head, const std::string& attachment) {
+  const auto base = std::make_shared<wire::Positions>();
+  const bool fits = hash_of(head.id(), attachment) == head.book.base();
+  return fits && base->ParseFromString(attachment) ? base : nullptr;
+}
+
+Revision::Revision(HeadPtr of, const wire::Positions& base, const Aliases& aliases)
+    : head(std::move(of)) {
+  Positions stored;
+  Positions changes;
+  stored.reserve(base.values_size());
+  append(base, aliases, stored);
+  std::ranges::sort(stored, {}, [](const Position& it) { return std::tie(it.key, it.symbol); });
+  append(head->book.changes(), aliases, changes);
+  set(stored, std::move(changes));
+}
+
+Revision::Revision(HeadPtr of, const Revision& before, Trades trades, const Aliases& aliases)
+    : head(std::move(of)) {
+  Positions changes;
+  for (const Trade& trade : trades) append(*trade.positions, aliases, changes);
+  set(before.positions, std::move(changes));
+}
+
+void Revision::set(const Positions& before, Positions changes) {
+  std::ranges::stable_sort(changes, {}, &Position::key);
+  positions.reserve(before.size() + changes.size());
+  auto old = before.begin();
+  for (auto change = changes.begin(); change != changes.end(); ++change) {
+    if (change + 1 != changes.end() && change[1].key == change->key) continue;
+    for (; old != before.end() && old->key <= change->key; ++old) {
+      if (old->key != change->key) positions.push_back(*old);
+    }
+    if (change->value != 0) positions.push_back(*change);
+  }
+  positions.insert(positions.end(), old, before.end());
+
+  std::size_t size = 0;
+  for (const Position& position : positions) size += position.symbol.size();
+  symbols_.resize(size);
+  char* next = symbols_.data();
+  for (Position& position : positions) {
+    char* const start = std::exchange(next, std::ranges::copy(position.symbol, next).out);
+    position.symbol = {start, next};
+  }
+}
+
+void require_untraded(const BookHead& head, Trades trades, wire::CatalogChange& change) {
+  wire::CatalogChange::Condition& untraded = *change.add_conditions();
+  untraded.set_key(kTradesPrefix);
+  untraded.set_is_prefix(true);
+  untraded.set_revision(trades.empty() ? head.entry.revision() : trades.back().revision);
+  untraded.add_mentions(mention_of(head.id()));
+}
+
+Draft draft_revision(std::string_view id, const users::Thing& thing, const BookHead* former,
+                     const Revision* kept, const Values& given, const Aliases& aliases,
+                     Version shown, Trades trades) {
+  Values values = by_symbol(given, aliases);
+  Draft draft;
+  wire::CatalogEntry entry;
+  entry.set_key(kBookPrefix + std::string(id));
+  wire::Book book;
+  book.set_owner(thing.owner);
+  book.set_made_at(count(shown));
+  book.mutable_shares()->Add(thing.shares.begin(), thing.shares.end());
+  for (const std::string& share : thing.shares) {
+    book.add_shared_after(former != nullptr ? shared_after(former->book, share, shown) : 0);
+  }
+  succeed(former, trades, entry.key(), book, draft.change);
+  book.clear_through();
+  book.clear_sealed();
+  if (former != nullptr) require_untraded(*former, trades, draft.change);
+
+  std::shared_ptr<Revision> revision;
+  if (kept != nullptr) {
+    const Trade own{.positions = std::make_shared<const wire::Positions>(pack(values))};
+    revision = std::make_shared<Revision>(nullptr, *kept, Trades{&own, 1}, aliases);
+    values.merge(changes_after(*former, trades, aliases));
+  }
+  if (kept != nullptr && values.size() <= kMostChanges) {
+    book.set_base(former->book.base());
+    *book.mutable_changes() = pack(values);
+  } else {
+    if (kept != nullptr) add_missing(kept->positions, aliases, values);
+    revision = std::make_shared<Revision>(std::make_shared<BookHead>(wire::CatalogEntry{}),
+                                          attach(id, std::move(values), book, entry), aliases);
+  }
+  book.set_size(revision->positions.size());
+  entry.set_value(book.SerializeAsString());
+  *draft.change.add_writes() = entry;
+  entry.clear_attachment();
+  revision->head = std::make_shared<BookHead>(std::move(entry));
+  draft.revision = std::move(revision);
+  return draft;
+}
+
+wire::CatalogChange fold(const BookHead& head, Trades trades, const Revision* after,
+                         const Aliases& aliases) {
+  wire::CatalogChange change;
+  wire::CatalogEntry entry;
+  entry.set_key(head.entry.key());
+  wire::Book book = head.book;
+  succeed(&head, trades, entry.key(), book, change);
+  const Values changes = changes_after(head, trades, aliases);
+  if (changes.size() <= kMostChanges || after == nullptr) {
+    *book.mutable_changes() = pack(changes);
+  } else {
+    Values values;
+    add_missing(after->positions, aliases, values);
+    attach(head.id(), std::move(values), book, entry);
+  }
+  book.set_size(after != nullptr ? after->positions.size()
+                                 : std::max<std::size_t>(book.size(), changes.size()));
+  entry.set_value(book.SerializeAsString());
+  *change.add_writes() = std::move(entry);
+  return change;
+}
+
+const wire::Book::Earlier* step_back(const BookHead& head, Version version) {
+  const auto& earlier = head.book.earlier();
+  if (head.sealed < count(version) || earlier.empty()) return nullptr;
+  const auto too_late = [&](const auto& each) { return each.sealed() >= count(version); };
+  return &*std::find_if(earlier.begin(), earlier.end() - 1, too_late);
+}
+
+}  // namespace comove::risk

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+
+#include "client/catalog_client.hpp"
+#include "risk/books/books.hpp"
+#include "risk/checking/checkers.hpp"
+
+namespace comove::risk {
+
+/// Keeps the catalog's trades few. It has the entries of some books take the oldest in, and removes
+/// batches that are in all their books. That changes no answer, and several may do it at once.
+class Folder {
+ public:
+  /// The newest trades stay as they came, up to these bounds. The more that are folded together,
+  /// the less each costs, but every checkpoint holds them meanwhile. A busy book's go at once.
+  static constexpr std::size_t kKeptBytes = 4 << 20;
+  static constexpr std::size_t kKeptBatches = 4096;
+  static constexpr Duration kKeptTime = 1min;
+
+  /// The references outlive this. It folds the books of the shards that fall to its publisher, and
+  /// removes batches if those include 0.
+  Folder(Env& env, CatalogClient& catalog, Books& books, const Checkers& checkers);
+
+ private:
+  void work();
+  /// Adds the book's fold to the change, unless its positions are being read.
+  void add_fold(const HeadPtr& head, wire::CatalogChange& change);
+
+  CatalogClient& catalog_;
+  Books& books_;
+  const Checkers& checkers_;
+  Handle committing_;
+  Handle timer_;
+};
+
+}  // namespace comove::risk

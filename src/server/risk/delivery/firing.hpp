@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <vector>
+
+#include "catalog/catalog.hpp"
+#include "risk/delivery/post.hpp"
+
+namespace comove::risk {
+
+/// The alerts that one Alertmanager has taken, and has not been told the end of. It keeps them only
+/// in memory and for a time, so each is sent again and again until it has ended.
+class Firing {
+ public:
+  static constexpr Duration kRepeatPeriod = 10s;
+  /// Alertmanager pages only for what still fires after its `group_wait`, by default 30 s.
+  static constexpr Duration kLeastLife = 60s;
+  /// It resolves an alert that it has not heard of for this long.
+  static constexpr Duration kLease = 10min;
+
+  /// The next alerts that are due again.
+  struct Round {
+    /// They are valid until the next change.
+    std::vector<Notice> notices;
+    std::vector<std::uint64_t> ended;
+    /// The last one's id, or 0 if there is none.
+    std::uint64_t through = 0;
+  };
+
+  /// It fires at least until then.
+  void add(const wire::Alert& alert, UnixNanos until) {
+    alerts_.try_emplace(alert.id(), alert, until);
+  }
+  bool empty() const { return alerts_.empty(); }
+
+  Round due(const Catalog& catalog, UnixNanos now, std::size_t most) const;
+  /// Alertmanager has taken the round.
+  void pass(const Round& round, UnixNanos now);
+
+ private:
+  /// By id.
+  std::map<std::uint64_t, std::pair<wire::Alert, UnixNanos>> alerts_;
+  std::uint64_t repeated_through_ = 0;
+  UnixNanos due_at_;
+};
+
+}  // namespace comove::risk
