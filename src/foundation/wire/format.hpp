@@ -10,6 +10,9 @@ namespace comove::wire {
 /// The active format of a log that names none. Earlier ones are only read.
 inline constexpr std::uint32_t kFirstActiveFormat = 7;
 
+/// What only this format allows is in the list of spec/log.md.
+inline constexpr std::uint32_t kFormat8 = 8;
+
 /// The formats that a program can write and behave by. It reads every earlier one too.
 struct Formats {
   std::uint32_t oldest = kFirstActiveFormat;
