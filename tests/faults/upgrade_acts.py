@@ -37,14 +37,14 @@ def _formats(rig):
 def upgrade_each_machine(rig, _):
     for unit in rig.units.values():
         _install(rig, unit, NEXT_BINARY)
-    assert _formats(rig) == {7}
+    assert _formats(rig) == {8}
 
 
 def go_back_and_forth(rig, _):
     unit = _leaders_unit(rig)
     _install(rig, unit, BINARY, signal.SIGKILL)
     _install(rig, unit, NEXT_BINARY)
-    assert _formats(rig) == {7}
+    assert _formats(rig) == {8}
 
 
 def finish_and_lose_the_leader(rig, _):
@@ -53,4 +53,4 @@ def finish_and_lose_the_leader(rig, _):
     acts.wait_until(0.5)
     subprocess.run(rig.target.command("upgrade", "finish"), check=True, timeout=60)
     _install(rig, unit, NEXT_BINARY, signal.SIGKILL)
-    assert _formats(rig) == {8}
+    assert _formats(rig) == {9}

@@ -1,4 +1,4 @@
-# Writes `source` to `name` with a format 8, added as CONTRIBUTING.md tells a developer to.
+# Writes `source` to `name` with a format 9, added as CONTRIBUTING.md tells a developer to.
 # Its checkpoints have the catalog and the list views in each other's fields, and each of its seals
 # adds to a tally in the state. So a gateway that changes format at another entry differs for good.
 file(READ ${source} text)
@@ -13,15 +13,16 @@ function(insert_after anchor addition)
 endfunction()
 
 if(name STREQUAL "format.cpp")
-  insert_after(".newest = 7" " + 1")
+  insert_after(".oldest = 7" " + 1")
+  insert_after(".newest = 8" " + 1")
 else()
   set(swap_fields "
-  if (format_ >= 8) state.mutable_catalog()->swap(*state.mutable_lists());")
+  if (format_ >= 9) state.mutable_catalog()->swap(*state.mutable_lists());")
   insert_after("format_ = std::max(format_, state.format());" "${swap_fields}")
   insert_after("state.set_lists(lists_.save());" "${swap_fields}")
   insert_after("  lists_.add(step);" [[
 
-  if (format_ >= 8) {
+  if (format_ >= 9) {
     const wire::CatalogEntry* tally = catalog_.find("format/tally");
     wire::CatalogUpdate update;
     update.set_revision(catalog_.revision());

@@ -9,7 +9,7 @@ from support.planned import PlannedCluster
 from support.small_market import BANKS, ENERGY, start_feed
 from support.users import client_file, create_token
 
-TOO_OLD = "the log is in format 8, but this program speaks only up to 7: install the newer release"
+TOO_OLD = "the log is in format 9, but this program speaks only up to 8: install the newer release"
 CATALOG, LISTS = 70, 71  # Fields of a LedgerState.
 
 
@@ -28,10 +28,10 @@ def checkpoint_of(gateway):
         return dict(wire.fields(dict(wire.fields(file.read()))[3]))
 
 
-def last_version_in_format_7(gateway):
-    """From the tally that format 8 keeps, if its checkpoint has one. Every second is sealed."""
+def last_version_in_format_8(gateway):
+    """From the tally that format 9 keeps, if its checkpoint has one. Every second is sealed."""
     state = checkpoint_of(gateway)
-    for field, value in wire.fields(state[LISTS]) if state[1] == 8 else ():
+    for field, value in wire.fields(state[LISTS]) if state[1] == 9 else ():
         if field == 3 and (entry := dict(wire.fields(value)))[1] == b"format/tally":
             return entry[7] - int(entry[2])
 
@@ -47,12 +47,12 @@ def test_machines_go_forwards_and_back_until_the_upgrade_is_finished(tmp_path):
     with PlannedCluster(tmp_path, "--site", "east", "--window", 30, "--min-moves", 5) as cluster:
         feed = start_feed(cluster, (ENERGY, BANKS), history_s=40, line="east")
         cluster.run("status", "--wait", 60, "--expect", "ready")
-        assert "format 7" in cluster.run("upgrade", "finish").stdout
+        assert "format 8" in cluster.run("upgrade", "finish").stdout
         last = [node for node in cluster.nodes() if node["host"] == third]
 
         install(cluster, NEXT_BINARY, first, second)
         names = ", ".join(node["name"] for node in last)
-        assert f"{names} cannot speak format 8" in refusal(cluster)
+        assert f"{names} cannot speak format 9" in refusal(cluster)
         assert f"can still go back: {names} cannot speak" in cluster.run("status").stdout
         install(cluster, NEXT_BINARY, third)
         assert "comove upgrade finish --cluster" in cluster.run("status").stdout
@@ -63,7 +63,7 @@ def test_machines_go_forwards_and_back_until_the_upgrade_is_finished(tmp_path):
         comove("views", "create", "oil", "--symbols", ",".join(ENERGY), *desk)
         wait_for(lambda: b"view/oil" in checkpoint_of(last[0]).get(CATALOG, b""))
         install(cluster, BINARY, third)
-        assert {node["active_format"] for node in cluster.nodes("gateway")} == {7}
+        assert {node["active_format"] for node in cluster.nodes("gateway")} == {8}
 
         cluster.stop_machine(third)
         assert f"{names} did not answer" in refusal(cluster)
@@ -76,12 +76,12 @@ def test_machines_go_forwards_and_back_until_the_upgrade_is_finished(tmp_path):
             assert old.returncode == 1 and TOO_OLD in old.stderr.decode(), node["name"]
 
         cluster.start_machine(third)
-        assert "format 8.\n" in cluster.run("status", "--wait", 60, "--expect", "ready").stdout
+        assert "format 9.\n" in cluster.run("status", "--wait", 60, "--expect", "ready").stdout
         for site in None, "east":
             gateways = [node for node in cluster.nodes("gateway") if node["site"] == site]
-            assert len({wait_for(lambda: last_version_in_format_7(it)) for it in gateways}) == 1
+            assert len({wait_for(lambda: last_version_in_format_8(it)) for it in gateways}) == 1
         assert ENERGY[0] in comove("watch", "--view", "oil", "--count", 1, *desk).stdout
-        assert "finished the upgrade to format 8" in cluster.run("audit").stdout
+        assert "finished the upgrade to format 9" in cluster.run("audit").stdout
         assert feed.poll() is None
 
         cluster.binary = BINARY

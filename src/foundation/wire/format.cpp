@@ -4,7 +4,7 @@
 
 namespace comove::wire {
 
-Formats own_formats() { return {.oldest = 7, .newest = 7}; }
+Formats own_formats() { return {.oldest = 7, .newest = 8}; }
 
 std::string why_unspoken(Formats formats, std::uint32_t active) {
   if (active > formats.newest) {

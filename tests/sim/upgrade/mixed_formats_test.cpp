@@ -100,7 +100,7 @@ TEST(Upgrade, EveryMachineCanGoBackUntilItIsFinished) {
 
 TEST(Upgrade, TheLeaderNamesTheCallersThatHaveGoneBack) {
   Rollout rollout(2);
-  EXPECT_THAT(rollout.finish(), StartsWith("the leader cannot speak format 8"));
+  EXPECT_THAT(rollout.finish(), StartsWith("the leader cannot speak format 9"));
   rollout.install_everywhere(kNew);
   const std::string peer = rollout.deployment.leader() == "gateway-1" ? "gateway-2" : "gateway-1";
   for (const char* host : {"correlator-1", peer.c_str(), "publisher-2"})
@@ -164,7 +164,7 @@ TEST(Upgrade, ANodeThatHasDroppedTheActiveFormatEndsWithTheReason) {
   rollout.scenario.faults.inject(Fault::kKill, "judge-1", 1ms);
   rollout.world.run_for(1s);
   EXPECT_THAT(rollout.world.machine("judge-1").last_error(),
-              StartsWith("the log is in format 7, but this program needs 8"));
+              StartsWith("the log is in format 8, but this program needs 9"));
 }
 
 /// It takes the new format from its own checkpoint on, as if it went by its program.

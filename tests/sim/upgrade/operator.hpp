@@ -9,10 +9,10 @@
 
 namespace comove::sim {
 
-inline constexpr std::uint32_t kOld = 7;
-inline constexpr std::uint32_t kNew = 8;
+inline constexpr std::uint32_t kOld = 8;
+inline constexpr std::uint32_t kNew = 9;
 inline constexpr const char* kTooOld =
-    "the log is in format 8, but this program speaks only up to 7: install the newer release";
+    "the log is in format 9, but this program speaks only up to 8: install the newer release";
 
 /// Sends the request of `comove upgrade finish` to a gateway, once. It does not look at the nodes
 /// first, as if any might have gone back since. Returns the obstacle that it is told of.

@@ -35,7 +35,7 @@ class SiteFormats : public testing::Test {
 
 TEST_F(SiteFormats, AnOlderGatewayOfASiteHoldsTheUpgradeUp) {
   install("west-gateway-2", kOld);
-  EXPECT_THAT(finish(), testing::StartsWith("west-gateway-2 cannot speak format 8"));
+  EXPECT_THAT(finish(), testing::StartsWith("west-gateway-2 cannot speak format 9"));
   for (const std::string& log : SiteWorld::kLogs) EXPECT_EQ(leader_of(log).active_format(), kOld);
   install("west-gateway-2", kNew);
   EXPECT_EQ(finish(), "");
@@ -61,7 +61,7 @@ TEST_F(SiteFormats, AMainLogThatIsRestoredToTheOlderFormatIsSentNothingInTheNewe
   EXPECT_EQ(finish(), "");
   sites.restore("", backup);
   sites.world.run_for(3s);
-  EXPECT_THAT(leader_of("east").detail(), HasSubstr("it is back in format 7"));
+  EXPECT_THAT(leader_of("east").detail(), HasSubstr("it is back in format 8"));
   EXPECT_EQ(finish(), "");
   EXPECT_THAT(leader_of("east").detail(), HasSubstr("linked to the main log"));
   expect_promises(sites);
