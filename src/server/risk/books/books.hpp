@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "catalog/catalog.hpp"
-#include "risk/books/attachments.hpp"
+#include "client/attachments.hpp"
 #include "risk/books/book.hpp"
 
 namespace comove::risk {

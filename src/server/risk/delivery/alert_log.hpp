@@ -13,9 +13,9 @@
 #include <vector>
 
 #include "catalog/key_kinds.hpp"
+#include "client/attachments.hpp"
 #include "comove/catalog.pb.h"
 #include "comove/risk.pb.h"
-#include "risk/books/attachments.hpp"
 
 namespace comove::risk {
 

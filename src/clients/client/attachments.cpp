@@ -1,11 +1,11 @@
-#include "risk/books/attachments.hpp"
+#include "client/attachments.hpp"
 
 #include <algorithm>
 
 #include "catalog/catalog.hpp"
 #include "wire/frame.hpp"
 
-namespace comove::risk {
+namespace comove {
 namespace {
 
 /// Gateways decline a reader's further queries.
@@ -90,4 +90,4 @@ void Attachments::hand_over(Batch& batch, std::uint64_t revision, wire::CatalogC
   }
 }
 
-}  // namespace comove::risk
+}  // namespace comove

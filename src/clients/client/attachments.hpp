@@ -12,7 +12,7 @@
 #include "client/archive.hpp"
 #include "comove/catalog.pb.h"
 
-namespace comove::risk {
+namespace comove {
 
 /// Reads the attachments of the catalog's changes from the log, many with each query.
 class Attachments {
@@ -58,4 +58,4 @@ class Attachments {
   Handle starting_;
 };
 
-}  // namespace comove::risk
+}  // namespace comove
