@@ -125,7 +125,7 @@ bool is_among(const Caller& caller, std::string_view whom) {
   if (whom.starts_with(kTeam)) {
     return std::ranges::count(caller.teams, whom.substr(kTeam.size())) > 0;
   }
-  return whom == kEveryone || whom == caller.name;
+  return (whom == kEveryone && !caller.is_former) || whom == caller.name;
 }
 
 void require_share(std::string_view share) {

@@ -39,6 +39,8 @@ struct Caller {
   bool is_unlimited = false;
   /// This node cannot tell whether the credential has been revoked, so nothing private is served.
   bool is_in_doubt = false;
+  /// Its credential has ended, so it is not among `everyone`. Only a rule reads as such a caller.
+  bool is_former = false;
 
   /// The credential: a named token's name and key in the catalog, a session's id, or both.
   std::string token;
