@@ -84,6 +84,8 @@ bool CatalogSession::try_change(wire::CatalogChange change, const std::string& w
       return false;
     case wire::CatalogOutcome::FULL:
       throw Error("the catalog has no room for this; delete some of its kind");
+    case wire::CatalogOutcome::TOO_LARGE:
+      throw Error("a change to the catalog has at most {} bytes", Catalog::kMaxChangeBytes);
     default:
       throw Error("the gateways did not confirm this, so it may or may not have been done");
   }

@@ -4,6 +4,7 @@
 #include <memory>
 #include <utility>
 
+#include "catalog/active_format.hpp"
 #include "catalog/messages.hpp"
 
 namespace comove {
@@ -138,7 +139,11 @@ Handle CatalogClient::change(wire::CatalogChange change,
   change.set_id(env_.entropy());
   change.set_remembered(Catalog::kOutcomes);
   Catalog::validate(change);
-  return start({.change = std::move(change), .done = std::move(done)});
+  change.set_seen(UINT64_MAX);  // It is set as it is first sent, and may be as long.
+  const bool is_too_large = Catalog::is_too_large(change, active_format(copy_));
+  if (is_too_large) settling_ = env_.after(0s, [this] { settle(); });
+  return start(
+      {.change = std::move(change), .done = std::move(done), .is_too_large = is_too_large});
 }
 
 Handle CatalogClient::confirm(std::function<void(bool)> done) {
@@ -162,11 +167,14 @@ void CatalogClient::send(std::uint64_t serial, Request& request) {
   if (!request.change) {
     message.set_probe(serial);
   } else {
+    if (request.is_too_large || request.rounds_to_pass-- > 0) return;
     if (request.log == 0) {
       request.log = log_;
       request.change->set_seen(copy_.revision());
     }
     if (!has_copy() || copy_.outcome_of(request.change->id()) != nullptr) return;
+    // The first few find a leader that only another gateway reaches.
+    request.rounds_to_pass = request.sent++ / 3;
     *message.mutable_change() = *request.change;
     message.set_forward(env_.now() - request.since > kRetryPeriod);
   }
@@ -206,6 +214,10 @@ std::optional<wire::CatalogOutcome> CatalogClient::outcome_of(std::uint64_t seri
     return gateway.probe >= serial && gateway.revision <= copy_.revision();
   };
   wire::CatalogOutcome outcome;
+  if (request.is_too_large) {
+    outcome.set_verdict(wire::CatalogOutcome::TOO_LARGE);
+    return outcome;
+  }
   if (request.change) {
     const wire::CatalogOutcome* known = copy_.outcome_of(request.change->id());
     if (known != nullptr && !is_doubted_ &&

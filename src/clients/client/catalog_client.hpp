@@ -40,8 +40,9 @@ class CatalogClient {
   bool has_copy() const { return log_ != 0; }
   const Catalog& copy() const { return copy_; }
 
-  /// When `done` is called the copy has the change, unless its verdict is UNKNOWN. Dropping the
-  /// handle ends the tries, but the change may still be made. Throws Error for an invalid change.
+  /// When `done` is called the copy has the change, unless its verdict is UNKNOWN or TOO_LARGE.
+  /// Dropping the handle ends the tries, but the change may still be made. Only a client that
+  /// follows kFormatKey sends what only format 8 takes. Throws Error as Catalog::validate() does.
   [[nodiscard]] Handle change(wire::CatalogChange change,
                               std::function<void(const wire::CatalogOutcome&)> done);
 
@@ -73,6 +74,9 @@ class CatalogClient {
     Instant since;
     std::weak_ptr<void> wanted;
     std::uint64_t log = 0;  ///< The one that its change was first sent to.
+    bool is_too_large = false;
+    int sent = 0;
+    int rounds_to_pass = 0;  ///< Of retry(), before a change is sent again.
   };
 
   Dialer::Handlers add_gateway(std::size_t rank);
@@ -108,6 +112,7 @@ class CatalogClient {
   std::deque<Gateway> gateways_;
   GatewayDialers dialers_;
   Handle retries_;
+  Handle settling_;
 };
 
 }  // namespace comove

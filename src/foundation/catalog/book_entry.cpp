@@ -1,5 +1,6 @@
 #include "catalog/book_entry.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <utility>
@@ -8,6 +9,21 @@ namespace comove::risk {
 
 std::string replaced_key(std::string_view key) {
   return prefix_of(KeyKind::kReplacedBook).append(key);
+}
+
+std::size_t room_to_grow(const std::string& value) {
+  // Each earlier revision stands for a bit of the entry's number, which no book takes past 2^32.
+  constexpr std::size_t kEarlierBytes = 33 * std::size_t{22};
+  constexpr std::size_t kNumbersBytes = 70;
+  wire::Book book;
+  wire::Book lasting;
+  book.ParseFromString(value);
+  lasting.mutable_owner()->swap(*book.mutable_owner());
+  lasting.mutable_shares()->Swap(book.mutable_shares());
+  lasting.mutable_shared_after()->Swap(book.mutable_shared_after());
+  const std::size_t most =
+      lasting.ByteSizeLong() + kMostChangedBytes + kEarlierBytes + kNumbersBytes;
+  return most - std::min(most, value.size());
 }
 
 void link_to(const wire::CatalogEntry& former, wire::Book& book, wire::CatalogChange& change,

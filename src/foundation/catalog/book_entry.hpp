@@ -1,6 +1,7 @@
 // How a book's entry leads back to its earlier revisions.
 #pragma once
 
+#include <cstddef>
 #include <string>
 #include <string_view>
 
@@ -11,6 +12,14 @@
 namespace comove::risk {
 
 inline const std::string kBookPrefix = prefix_of(KeyKind::kBook);
+
+/// An entry holds so many changed positions, in so many bytes. With more, the whole book is
+/// attached anew.
+inline constexpr std::size_t kMostChanges = 32;
+inline constexpr std::size_t kMostChangedBytes = 640;
+
+/// How many bytes folds can add to an entry with this value, unless its positions are lost.
+std::size_t room_to_grow(const std::string& value);
 
 /// The change that replaces the book with that key has the former entry attached under this one.
 std::string replaced_key(std::string_view key);

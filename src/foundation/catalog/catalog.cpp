@@ -6,6 +6,8 @@
 
 #include "base/error.hpp"
 #include "catalog/active_format.hpp"
+#include "catalog/book_entry.hpp"
+#include "wire/format.hpp"
 
 namespace comove {
 namespace {
@@ -20,16 +22,26 @@ std::size_t room_of(const wire::CatalogEntry& entry) {
   return static_cast<std::size_t>(rules != nullptr ? rules->room : Room::kCluster);
 }
 
+bool restores(const wire::CatalogChange& change) {
+  return std::ranges::any_of(change.writes(),
+                             [](const auto& it) { return it.key() == Catalog::kRestoredKey; });
+}
+
 }  // namespace
 
 bool starts_with_any(std::string_view key, std::span<const std::string> prefixes) {
   return std::ranges::any_of(prefixes, [&](const auto& prefix) { return key.starts_with(prefix); });
 }
 
+bool Catalog::is_too_large(const wire::CatalogChange& change, std::uint32_t format) {
+  const std::size_t bytes = change.ByteSizeLong();
+  std::size_t attached = 0;
+  for (const wire::CatalogEntry& entry : change.writes()) attached += entry.attachment().size();
+  if (format < wire::kFormat8) return bytes > kMaxChangeBytes;
+  return bytes > kMaxAttachedChangeBytes || bytes - attached > kMaxChangeBytes;
+}
+
 void Catalog::validate(const wire::CatalogChange& change) {
-  if (change.ByteSizeLong() > kMaxChangeBytes) {
-    throw Error("a change to the catalog has at most {} bytes", kMaxChangeBytes);
-  }
   std::set<std::string_view> keys;
   for (const wire::CatalogEntry& entry : change.writes()) {
     const std::string& key = entry.key();
@@ -96,17 +108,42 @@ wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change)
   if (!std::ranges::all_of(change.conditions(), [this](const auto& it) { return holds(it); })) {
     return wire::CatalogOutcome::CONFLICT;
   }
-  auto bytes = bytes_;
+  const bool has_room = active_format(*this) < wire::kFormat8 ? had_room_in_format_7(change)
+                                                              : !change.found_no_room();
+  return has_room ? wire::CatalogOutcome::MADE : wire::CatalogOutcome::FULL;
+}
+
+Catalog::ByRoom Catalog::after(const wire::CatalogChange& change, ByRoom used,
+                               std::size_t (*size_of)(const wire::CatalogEntry&)) const {
   for (const wire::CatalogEntry& entry : change.writes()) {
-    if (entry.key() == kRestoredKey) return wire::CatalogOutcome::MADE;
     const wire::CatalogEntry* former = find(entry.key());
-    bytes.at(room_of(entry)) += bytes_of(entry) - (former != nullptr ? bytes_of(*former) : 0);
+    used.at(room_of(entry)) += size_of(entry) - (former != nullptr ? size_of(*former) : 0);
   }
+  return used;
+}
+
+bool Catalog::had_room_in_format_7(const wire::CatalogChange& change) const {
+  constexpr std::array<std::size_t, 4> kBudgets{32 << 20, 48 << 20, 48 << 20, 32 << 20};
+  const ByRoom bytes = after(change, bytes_, bytes_of);
+  for (std::size_t room = 0; room < kBudgets.size(); ++room) {
+    if (bytes.at(room) > std::max(kBudgets.at(room), bytes_.at(room))) return restores(change);
+  }
+  return true;
+}
+
+bool Catalog::has_room_for(const wire::CatalogChange& change, std::size_t weight) const {
+  if (change.renews()) return true;
+  const ByRoom charged = after(change, charged_, charge_of);
   for (std::size_t room = 0; room < kRooms; ++room) {
-    const std::size_t most = max_bytes(static_cast<Room>(room));
-    if (bytes.at(room) > std::max(most, bytes_.at(room))) return wire::CatalogOutcome::FULL;
+    const std::size_t budget = budget_of(static_cast<Room>(room)) / weight;
+    if (charged.at(room) > std::max(budget, charged_.at(room))) return restores(change);
   }
-  return wire::CatalogOutcome::MADE;
+  return true;
+}
+
+std::size_t Catalog::charge_of(const wire::CatalogEntry& entry) {
+  if (entry.removed() || !entry.key().starts_with(risk::kBookPrefix)) return bytes_of(entry);
+  return bytes_of(entry) + risk::room_to_grow(entry.value());
 }
 
 void Catalog::require_unchanged(wire::CatalogChange& change, const std::string& key) const {
@@ -160,9 +197,13 @@ void Catalog::take_entries(const wire::CatalogUpdate& update) {
 
 void Catalog::write(const wire::CatalogEntry& entry) {
   const std::string& key = entry.key();
+  const std::size_t room = room_of(entry);
+  const bool is_trades = static_cast<Room>(room) == Room::kTrades;
   if (const auto replaced = entry.removed() ? entries_.erase(key) : entries_.put({key, entry})) {
     const wire::CatalogEntry& former = replaced->second;
-    bytes_.at(room_of(entry)) -= bytes_of(former);
+    bytes_.at(room) -= bytes_of(former);
+    charged_.at(room) -= charge_of(former);
+    if (is_trades) trades_.erase(std::pair{former.revision(), key});
     if (former.expires_ns() != 0) expiries_.erase(std::pair{former.expires_ns(), key});
     if (former.attached_in() != 0) attached_.erase(std::pair{former.attached_in(), key});
     attached_bytes_ -= former.attached_bytes();
@@ -171,7 +212,9 @@ void Catalog::write(const wire::CatalogEntry& entry) {
   if (entry.expires_ns() != 0) expiries_.put({entry.expires_ns(), key});
   if (entry.attached_in() != 0) attached_.put({entry.attached_in(), key});
   attached_bytes_ += entry.attached_bytes();
-  bytes_.at(room_of(entry)) += bytes_of(entry);
+  if (is_trades) trades_.put({entry.revision(), key});
+  bytes_.at(room) += bytes_of(entry);
+  charged_.at(room) += charge_of(entry);
 }
 
 wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const {

@@ -35,23 +35,26 @@ class Catalog {
 
   static constexpr std::size_t kMaxKeyBytes = 256;
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
-  /// A change that would make the entries of a Room larger than this is not made.
-  static constexpr std::size_t kMaxBytes = 32 << 20;
-  /// Books and rules are far more numerous than anything else.
-  static constexpr std::size_t max_bytes(Room room) {
-    return room == Room::kBooks || room == Room::kRules ? kMaxBytes * 3 / 2 : kMaxBytes;
-  }
+  /// From format 8 a change may have so many with its attachments, which stay in the log.
+  static constexpr std::size_t kMaxAttachedChangeBytes = 16 << 20;
+  /// Of the views' entries.
+  static constexpr std::size_t kMaxBytes = budget_of(Room::kViews);
   /// Each change by which a restored log withholds access writes this, and is made however full the
   /// catalog is. It adds a few hundred bytes for each token, view or book.
   static constexpr std::string_view kRestoredKey = "restored";
   /// How many changes' outcomes are kept, to tell a repeated change from a new one.
   static constexpr std::size_t kOutcomes = 16'384;
 
-  /// Throws Error if the change may not be logged.
+  /// Whether a log in that format takes no change of its size.
+  static bool is_too_large(const wire::CatalogChange& change, std::uint32_t format);
+  /// Throws Error if it writes a key that no change may.
   static void validate(const wire::CatalogChange& change);
 
-  /// The verdict that the change would get if it came next.
+  /// The verdict that the change would get if it came next in the log.
   wire::CatalogOutcome::Verdict decide(const wire::CatalogChange& change) const;
+  /// Whether it adds to no room that would then be over its budget. Each byte counts `weight`
+  /// times. From format 8, the leader logs the answer with the change.
+  bool has_room_for(const wire::CatalogChange& change, std::size_t weight = 1) const;
 
   /// Makes the change conditional on that key being as it is here.
   void require_unchanged(wire::CatalogChange& change, const std::string& key) const;
@@ -77,10 +80,22 @@ class Catalog {
   std::size_t attached_bytes() const { return attached_bytes_; }
   /// Of all the entries, without their attachments.
   std::size_t bytes() const;
+  /// What counts against the room's budget.
+  std::size_t charged_to(Room room) const { return charged_.at(static_cast<std::size_t>(room)); }
+  /// The same for one entry. A book has room set aside for all that its trades can add.
+  static std::size_t charge_of(const wire::CatalogEntry& entry);
+  /// The revision and key of each entry that holds trades.
+  const auto& trades() const { return trades_; }
   /// Null unless the change with that id is among the recent ones.
   const wire::CatalogOutcome* outcome_of(std::uint64_t id) const;
 
  private:
+  using ByRoom = std::array<std::size_t, kRooms>;
+
+  /// What `used` would be after the change, where `size_of` measures an entry.
+  ByRoom after(const wire::CatalogChange& change, ByRoom used,
+               std::size_t (*size_of)(const wire::CatalogEntry&)) const;
+  bool had_room_in_format_7(const wire::CatalogChange& change) const;
   bool holds(const wire::CatalogChange::Condition& condition) const;
   void add_writes(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
   void add_renewals(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
@@ -92,8 +107,9 @@ class Catalog {
   /// The time and key of each entry that expires.
   SharedSet<std::pair<std::int64_t, std::string>> expiries_;
   SharedSet<std::pair<std::uint64_t, std::string>> attached_;
-  /// By Room.
-  std::array<std::size_t, kRooms + 1> bytes_{};
+  SharedSet<std::pair<std::uint64_t, std::string>> trades_;
+  ByRoom bytes_{};
+  ByRoom charged_{};
   std::size_t attached_bytes_ = 0;
   std::deque<wire::CatalogOutcome> outcomes_;
   /// By its id, how many outcomes came before each of those. So many have been dropped.

@@ -13,53 +13,52 @@ constexpr KeyRules row(KeyKind kind, std::string_view prefix, OnRestore on_resto
 
 using enum KeyKind;
 using enum OnRestore;
-using enum Room;
 
-// A replay of the log decides again which changes found room. So a kind's room changes only with
-// the format.
+// A replay of format 7 decides again which changes found room. So the first four rooms keep their
+// kinds.
 constexpr std::array kTable{
-    row(kView, "view/", kHold, kViews),
-    row(kHeldView, "held/view/", kKeep, kViews),
-    row(kFormerView, "former/", kKeep, kCluster),
-    row(kViewFence, "view-fence/", kKeep, kCluster),
-    row(kViewRate, "rate/", kKeep, kCluster),
-    row(kPlace, "place/", kKeep, kCluster),
-    row(kJudge, "judge/", kKeep, kCluster),
-    row(kBook, "book/", kHold, kBooks),
-    row(kHeldBook, "held/book/", kKeep, kBooks),
-    row(kReplacedBook, "replaced/", kKeep, kCluster),
+    row(kView, "view/", kHold, Room::kViews),
+    row(kHeldView, "held/view/", kKeep, Room::kViews),
+    row(kFormerView, "former/", kKeep, Room::kViewUpkeep),
+    row(kViewFence, "view-fence/", kKeep, Room::kViewUpkeep),
+    row(kViewRate, "rate/", kKeep, Room::kViewUpkeep),
+    row(kPlace, "place/", kKeep, Room::kViewUpkeep),
+    row(kJudge, "judge/", kKeep, Room::kCluster),
+    row(kBook, "book/", kHold, Room::kBooks),
+    row(kHeldBook, "held/book/", kKeep, Room::kBooks),
+    row(kReplacedBook, "replaced/", kKeep, Room::kBooks),
     // They are part of their books, and grant nothing.
-    row(kTrades, "trades/", kKeep, kCluster),
-    row(kTradeStream, "stream/", kKeep, kCluster),
+    row(kTrades, "trades/", kKeep, Room::kTrades),
+    row(kTradeStream, "stream/", kKeep, Room::kStreams),
     // A lease whose holder is gone is soon taken over.
-    row(kRuleShard, "shard/", kKeep, kCluster),
-    row(kChecker, "checker/", kKeep, kCluster),
+    row(kRuleShard, "shard/", kKeep, Room::kShards),
+    row(kChecker, "checker/", kKeep, Room::kCluster),
     // A rule reads with its owner's credential, which a restore holds or ends.
-    row(kRule, "rule/", kKeep, kRules),
-    row(kRuleState, "fired/", kKeep, kCluster),
-    row(kSignIn, "sign-in/", kKeep, kCluster),
-    row(kInbox, "inbox/", kKeep, kCluster),
-    row(kOutage, "outage/", kKeep, kCluster),
-    row(kAlerts, "alerts/", kKeep, kCluster),
-    row(kAlerting, "alerting", kKeep, kCluster),
-    row(kDestination, "destination/", kHold, kOperators),
-    row(kHeldDestination, "held/destination/", kKeep, kOperators),
-    row(kFence, "fence/", kKeep, kCluster),
-    row(kToken, "token/", kHold, kOperators),
-    row(kHeldTokens, "held/token/", kKeep, kOperators),
-    row(kEnded, "ended/", kKeep, kCluster),
-    row(kPass, "pass/", kKeep, kCluster),
-    row(kAudit, "audit/", kKeep, kCluster),
+    row(kRule, "rule/", kKeep, Room::kRules),
+    row(kRuleState, "fired/", kKeep, Room::kRuleStates),
+    row(kSignIn, "sign-in/", kKeep, Room::kSignIns),
+    row(kInbox, "inbox/", kKeep, Room::kInboxes),
+    row(kOutage, "outage/", kKeep, Room::kOutages),
+    row(kAlerts, "alerts/", kKeep, Room::kAlerts),
+    row(kAlerting, "alerting", kKeep, Room::kAlerts),
+    row(kDestination, "destination/", kHold, Room::kOperators),
+    row(kHeldDestination, "held/destination/", kKeep, Room::kOperators),
+    row(kFence, "fence/", kKeep, Room::kFences),
+    row(kToken, "token/", kHold, Room::kOperators),
+    row(kHeldTokens, "held/token/", kKeep, Room::kOperators),
+    row(kEnded, "ended/", kKeep, Room::kSignOuts),
+    row(kPass, "pass/", kKeep, Room::kCluster),
+    row(kAudit, "audit/", kKeep, Room::kAudit),
     // Added machines, drained ones and substitutes were the old cluster's.
-    row(kMachines, "machines/", kDrop, kCluster),
-    row(kStandIn, "stand-in/", kKeep, kCluster),
+    row(kMachines, "machines/", kDrop, Room::kCluster),
+    row(kStandIn, "stand-in/", kKeep, Room::kCluster),
     // It names the log that owns the archive.
-    row(kArchive, "archive/", kKeep, kCluster),
-    row(kFormat, "format/", kKeep, kCluster),
-    row(kGroupIds, "group-ids", kKeep, kCluster),
+    row(kArchive, "archive/", kKeep, Room::kCluster),
+    row(kFormat, "format/", kKeep, Room::kCluster),
+    row(kGroupIds, "group-ids", kKeep, Room::kCluster),
     // There are two tables at most, and they grant nothing.
-    row(kFactors, "factors/", kKeep, kCluster),
-    row(kRestored, "restored", kKeep, kCluster),
+    row(kFactors, "factors/", kKeep, Room::kFactors),
+    row(kRestored, "restored", kKeep, Room::kCluster),
 };
 
 constexpr bool has_each_kind_in_order() {

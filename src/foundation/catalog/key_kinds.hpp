@@ -63,11 +63,59 @@ enum class Room : std::uint8_t {
   kBooks,
   kRules,
   kOperators,
-  /// What the cluster needs in order to work. Its writers bound it, and it is never full.
+  kViewUpkeep,
+  kTrades,
+  kStreams,
+  kFences,
+  kRuleStates,
+  kShards,
+  kAlerts,
+  kOutages,
+  kInboxes,
+  kSignIns,
+  kSignOuts,
+  kAudit,
+  kFactors,
   kCluster,
 };
-/// Those that can be full.
-inline constexpr std::size_t kRooms = static_cast<std::size_t>(Room::kCluster);
+inline constexpr std::size_t kRooms = static_cast<std::size_t>(Room::kCluster) + 1;
+
+/// The leader logs no change that takes a room past this. It alone goes by these, so they can
+/// change with any release.
+constexpr std::size_t budget_of(Room room) {
+  switch (room) {
+    case Room::kBooks:
+    case Room::kRuleStates:
+      return 128 << 20;
+    case Room::kRules:
+      return 48 << 20;
+    case Room::kViews:
+    case Room::kOperators:
+    case Room::kTrades:
+    case Room::kOutages:
+    case Room::kInboxes:
+    case Room::kAudit:
+      return 32 << 20;
+    case Room::kViewUpkeep:
+    case Room::kStreams:
+    case Room::kFences:
+    case Room::kShards:
+    case Room::kAlerts:
+    case Room::kSignIns:
+    case Room::kSignOuts:
+      return 16 << 20;
+    case Room::kFactors:
+    case Room::kCluster:
+      break;
+  }
+  return 8 << 20;
+}
+
+constexpr std::size_t budget_of_all() {
+  std::size_t bytes = 0;
+  for (std::size_t room = 0; room < kRooms; ++room) bytes += budget_of(static_cast<Room>(room));
+  return bytes;
+}
 
 struct KeyRules {
   KeyKind kind;

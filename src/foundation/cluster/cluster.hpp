@@ -141,6 +141,8 @@ struct Cluster {
   Machines machines;
   /// Those of the program that has read the file. The file does not hold them.
   wire::Formats formats = wire::own_formats();
+  /// Lets a test fill the catalog's rooms: each byte counts so many times. It is in no file.
+  std::size_t catalog_weight = 1;
 
   /// The same cluster with `site` set. Throws Error, listing the sites, if there is no such one.
   Cluster at_site(std::string_view name) const;

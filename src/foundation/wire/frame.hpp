@@ -20,7 +20,7 @@ inline constexpr std::size_t kMaxHelloBytes = 4096;
 /// The bound on a frame from a client.
 inline constexpr std::size_t kMaxClientFrameBytes = 4 << 20;
 /// The bound on a frame between nodes: a snapshot of the largest and densest graph fits.
-inline constexpr std::size_t kMaxFrameBytes = 1100 << 20;
+inline constexpr std::size_t kMaxFrameBytes = 1500 << 20;
 static_assert(kMaxFrameBytes > std::size_t{kMaxInstruments} * (kMaxInstruments / 16 + 8));
 
 /// A message with its length in front, encoded once and shared by every link that sends it.

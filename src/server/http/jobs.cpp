@@ -166,10 +166,6 @@ void Jobs::commit(Ref job, Commit commit) {
     if (is_overtaken) return finish(job, overtaken());
     registry_.audit_in(commit.change, job->asker.who, users::Event::kChange, commit.what);
   }
-  if (commit.change.ByteSizeLong() > Catalog::kMaxChangeBytes) {
-    return finish(job, limit_response(Status::payload_too_large, "stored_bytes",
-                                      "this is too long to store; use fewer or shorter symbols"));
-  }
   wire::CatalogChange change = std::move(commit.change);
   job->committing = catalog_.change(
       std::move(change), [this, job, commit = std::move(commit)](const wire::CatalogOutcome& it) {
@@ -217,6 +213,10 @@ void Jobs::conclude(Ref job, const Commit& commit, const wire::CatalogOutcome& o
   using Outcome = wire::CatalogOutcome;
   if (outcome.verdict() == Outcome::CONFLICT) return make_ready(job);
   if (outcome.verdict() == Outcome::FULL) return finish(job, catalog_full(job->call->noun()));
+  if (outcome.verdict() == Outcome::TOO_LARGE) {
+    return finish(job, limit_response(Status::payload_too_large, "stored_bytes",
+                                      "this is too long to store; use fewer or shorter symbols"));
+  }
   if (outcome.verdict() != Outcome::MADE) return finish(job, undecided());
   wire::CatalogEntry stamp;
   stamp.set_revision(outcome.revision());

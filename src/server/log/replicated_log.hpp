@@ -21,7 +21,7 @@ using Index = std::uint64_t;
 using SharedRoster = std::shared_ptr<const wire::Roster>;
 
 inline constexpr std::size_t kMaxPayloadBytes = 32 << 20;
-inline constexpr std::size_t kMaxCheckpointBytes = 960 << 20;
+inline constexpr std::size_t kMaxCheckpointBytes = 1440 << 20;
 
 /// Lets an entry be found again. Within a stream, keys must increase with the index. A mark with no
 /// stream only lets a checkpoint keep its entry, and such keys may come in any order.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "catalog/active_format.hpp"
 #include "risk/checking/findings.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
@@ -32,6 +33,7 @@ Service::Service(Env& env, const Cluster& cluster, const NodeSpec& self, Aliases
                 users::kEndedPrefix,
                 kSignInPrefix,
                 std::string{Catalog::kRestoredKey},
+                std::string{kFormatKey},
                 kShardPrefix,
                 kCheckerPrefix,
                 kTradesPrefix,

@@ -1,3 +1,5 @@
+#include "catalog/active_format.hpp"
+#include "catalog/door.hpp"
 #include "client/catalog_client.hpp"
 #include "sim/gateway/rig.hpp"
 #include "sim/world/seeds.hpp"
@@ -301,7 +303,7 @@ TEST(Catalog, ACopySharesItsEntriesUntilOneIsChanged) {
   EXPECT_EQ(copy.find("a")->value(), "old");
 }
 
-TEST(Catalog, ExpiresEntriesAndKeepsToItsBound) {
+TEST(Catalog, ExpiresEntriesAndKeepsToTheBoundOfFormat7) {
   Catalog catalog;
   wire::CatalogChange brief = write("session/1", "x");
   brief.mutable_writes(0)->set_expires_ns(10);
@@ -318,19 +320,67 @@ TEST(Catalog, ExpiresEntriesAndKeepsToItsBound) {
   EXPECT_EQ(catalog.find("session/1"), nullptr);
 }
 
-TEST(Catalog, FullRoomsRefuseOnlyTheirOwnKinds) {
+Catalog in_format_8() {
+  Catalog catalog;
+  catalog.apply(write(std::string(kFormatKey), "8"), {});
+  return catalog;
+}
+
+TEST(Catalog, EveryKindHasABudgetAndFullRoomsRefuseOnlyTheirOwnKinds) {
+  constexpr std::size_t kWeight = 256;
   for (const KeyRules& filled : key_rules()) {
-    if (filled.room == Room::kCluster) continue;
-    Catalog catalog;
-    const std::string filling(Catalog::max_bytes(filled.room) - 100, 'x');
+    Catalog catalog = in_format_8();
+    const std::string filling(budget_of(filled.room) / kWeight - 100, 'x');
     catalog.apply(write(std::string(filled.prefix), filling), {});
     for (const KeyRules& other : key_rules()) {
+      if (other.kind == KeyKind::kRestored || other.kind == filled.kind) continue;
       const std::string key = prefix_of(other.kind) + (other.prefix.ends_with('/') ? "a" : "");
-      EXPECT_EQ(catalog.decide(write(key, std::string(100, 'x'))),
-                other.room == filled.room ? Outcome::FULL : Outcome::MADE)
+      wire::CatalogChange change = write(key, std::string(100, 'x'));
+      admit(change, catalog, kWeight);
+      EXPECT_EQ(catalog.decide(change), other.room == filled.room ? Outcome::FULL : Outcome::MADE)
           << key << " beside " << filled.prefix;
     }
   }
+}
+
+TEST(Catalog, AVoidChangeCostsTheLogOnlyItsVerdict) {
+  const Catalog catalog = in_format_8();
+  const std::string large(1 << 20, 'x');
+  for (auto [change, verdict] : {std::pair{write("view/a", large, 7), Outcome::CONFLICT},
+                                 std::pair{write("fired/a", large), Outcome::FULL}}) {
+    admit(change, catalog, 1024);
+    EXPECT_EQ(catalog.decide(change), verdict);
+    EXPECT_LT(change.ByteSizeLong(), 20);
+  }
+}
+
+TEST(Catalog, TooLargeIsAnAnswer) {
+  Rig rig(1);
+  CatalogClient& client = follow(rig, "a");
+  std::optional<Outcome> outcome;
+  const Handle trying = client.change(write("view/n", std::string(Catalog::kMaxChangeBytes, 'x')),
+                                      [&](const auto& it) { outcome = it; });
+  EXPECT_FALSE(outcome);
+  ASSERT_TRUE(rig.world.run_until([&] { return outcome.has_value(); }, 1ms));
+  EXPECT_EQ(outcome->verdict(), Outcome::TOO_LARGE);
+  make(rig, client, "small");
+}
+
+TEST(Catalog, EachRepeatOfAChangeWaitsLonger) {
+  Rig rig(1);
+  CatalogClient& client = follow(rig, "a");
+  make(rig, client, "first");
+  std::vector<Duration> times;
+  rig.world.network().inspector = [&](auto& from, const std::string& to, wire::Message& message) {
+    if (from == "a" && to == "g1" && message.has_catalog()) times.push_back(rig.world.elapsed());
+    return from != "a";
+  };
+  const Handle trying = client.change(write("view/n", ""), [](const auto&) {});
+  rig.world.run_for(CatalogClient::kPatience);
+  rig.world.network().inspector = nullptr;
+  ASSERT_GE(times.size(), 5);
+  EXPECT_LE(times.size(), 15);
+  EXPECT_GT(times.back() - times.end()[-2], 3 * (times[2] - times[1]));
 }
 
 TEST(Catalog, TakesNoKeyOfAnUnknownKind) {

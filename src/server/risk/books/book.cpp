@@ -11,9 +11,6 @@
 namespace comove::risk {
 namespace {
 
-/// An entry holds this many changed positions. With more, the whole book is attached anew.
-constexpr std::size_t kMostChanges = 32;
-
 /// A stored name may have become an alias since.
 void add_missing(const Positions& positions, const Aliases& aliases, Values& values) {
   Values stored;

@@ -13,12 +13,12 @@
 #include <vector>
 
 #include "catalog/book_entry.hpp"
+#include "catalog/trades.hpp"
 #include "exposure/return_history.hpp"
 #include "users/rights.hpp"
 
 namespace comove::risk {
 
-inline const std::string kTradesPrefix = prefix_of(KeyKind::kTrades);
 /// Written as any book is dropped or shared otherwise, so that a batch needs no condition on each.
 inline const std::string kBookAccessKey = prefix_of(KeyKind::kFence) + "book-access";
 
@@ -41,21 +41,6 @@ using Values = std::map<std::string, double, std::less<>>;
 /// Under the instruments' own symbols. Throws Error if two of the names mean one instrument.
 Values by_symbol(const Values& given, const Aliases& aliases);
 wire::Positions pack(const Values& values);
-
-/// Calls `visit(symbol, value)`.
-void for_each_position(const wire::Positions& positions, const auto& visit) {
-  std::string_view rest = positions.symbols();
-  for (const double value : positions.values()) {
-    const std::string_view symbol = rest.substr(0, rest.find('\n'));
-    rest.remove_prefix(std::min(symbol.size() + 1, rest.size()));
-    visit(symbol, value);
-  }
-}
-
-/// About what they take when they are stored.
-inline std::size_t bytes_of(const wire::Positions& positions) {
-  return positions.symbols().size() + sizeof(double) * positions.values_size();
-}
 
 /// What the catalog has, or had, of one revision.
 struct BookHead {

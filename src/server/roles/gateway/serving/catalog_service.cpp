@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "catalog/messages.hpp"
+#include "wire/format.hpp"
 
 namespace comove {
 namespace {
@@ -29,7 +30,7 @@ CatalogService::CatalogService(Env& env, const log::ReplicatedLog& log, const Ca
 
 void CatalogService::accept(std::unique_ptr<Link>&& link) {
   const auto caller = callers_.insert(callers_.end(), {std::move(link)});
-  caller->link->set_max_frame_bytes(2 * Catalog::kMaxChangeBytes);
+  caller->link->set_max_frame_bytes(Catalog::kMaxAttachedChangeBytes + Catalog::kMaxChangeBytes);
   caller->link->set_handlers({
       .on_message =
           [this, caller](wire::Message& message) {
@@ -67,6 +68,7 @@ void CatalogService::follow(Caller& caller, const wire::CatalogFollow& request) 
 void CatalogService::take(Caller& caller, const wire::CatalogMessage& message) {
   const wire::CatalogChange& change = message.change();
   Catalog::validate(change);
+  if (Catalog::is_too_large(change, wire::kFormat8)) throw Error("this change is too large");
   if (const wire::CatalogOutcome* outcome = committed_.outcome_of(change.id())) {
     if (!caller.greeted) return;
     *caller.untold.add_outcomes() = *outcome;

@@ -12,6 +12,7 @@
 #include "market/quote_codec.hpp"
 #include "market/trail.hpp"
 #include "roles/gateway/lists/list_table.hpp"
+#include "wire/frame.hpp"
 #include "wire/result.hpp"
 #include "wire/settings.hpp"
 
@@ -70,8 +71,12 @@ inline constexpr std::size_t kBacklogBytes =
     kOpenBytes + kBatchBytes + kRemovedViewsBytes +
     wire::kMaxViews * (kResultBytes + std::max(kResultBytes, kEarlyBytesPerView));
 
-static_assert(kTablesBytes + kBacklogBytes + (kRooms + 2) * Catalog::kMaxBytes +
-                  ListTable::kMaxBytes <
+/// A restore adds a few hundred bytes for each token, view or book, however full the rooms are.
+inline constexpr std::size_t kCatalogBytes = budget_of_all() + (32 << 20);
+
+static_assert(kTablesBytes + kBacklogBytes + kCatalogBytes + ListTable::kMaxBytes <
               log::kMaxCheckpointBytes);
+static_assert(log::kMaxCheckpointBytes + (32 << 20) < wire::kMaxFrameBytes &&
+              Catalog::kMaxAttachedChangeBytes < log::kMaxPayloadBytes);
 
 }  // namespace comove::budget

@@ -76,8 +76,8 @@ std::string Ledger::checkpoint() const {
 }
 
 bool Ledger::fits_checkpoint() const {
-  return open_bytes() + results_.bytes() + lines_.shelf().bytes() <=
-         budget::kBacklogBytes + budget::kCursorsBytes;
+  return open_bytes() + results_.bytes() + lines_.shelf().bytes() + catalog_.bytes() <=
+         budget::kBacklogBytes + budget::kCursorsBytes + budget::kCatalogBytes;
 }
 
 void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked) {

@@ -41,7 +41,7 @@ class Ledger {
   /// Throws Error for a checkpoint in a newer format.
   explicit Ledger(std::string_view checkpoint);
   std::string checkpoint() const;
-  /// False only while it has more than budget.hpp allows, which release 0.4.0 could admit.
+  /// False only while it has more than budget.hpp allows, which earlier formats could admit.
   bool fits_checkpoint() const;
   /// What it holds for the versions that are not sealed, each byte counted `weight` times.
   std::size_t open_bytes() const { return (book().open_bytes() + site_.bytes()) * weight_; }

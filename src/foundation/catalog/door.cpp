@@ -1,0 +1,39 @@
+#include "catalog/door.hpp"
+
+#include <algorithm>
+
+#include "catalog/active_format.hpp"
+#include "catalog/audit.hpp"
+#include "catalog/trades.hpp"
+#include "wire/format.hpp"
+
+namespace comove {
+
+void admit(wire::CatalogChange& change, const Catalog& catalog, std::size_t weight) {
+  using Outcome = wire::CatalogOutcome;
+  const bool states_room = active_format(catalog) >= wire::kFormat8;
+  change.clear_found_no_room();
+  Outcome::Verdict verdict = catalog.decide(change);
+  if (verdict == Outcome::MADE && risk::has_late_trades(change, catalog)) {
+    verdict = Outcome::CONFLICT;
+  }
+  if (verdict == Outcome::MADE && states_room && !catalog.has_room_for(change, weight)) {
+    verdict = Outcome::FULL;
+  }
+  if (verdict == Outcome::MADE) return;
+
+  auto& writes = *change.mutable_writes();
+  change.clear_conditions();
+  if (verdict == Outcome::FULL && !states_room) {
+    // Replicas weigh its entries themselves.
+    const auto is_audit = [](const auto& entry) { return entry.key().starts_with(kAuditPrefix); };
+    writes.erase(std::remove_if(writes.begin(), writes.end(), is_audit), writes.end());
+    for (wire::CatalogEntry& entry : writes) entry.clear_attachment();
+    return;
+  }
+  writes.Clear();
+  change.set_found_no_room(verdict == Outcome::FULL);
+  if (verdict == Outcome::CONFLICT) change.add_conditions()->set_revision(1);  // No key is empty.
+}
+
+}  // namespace comove
