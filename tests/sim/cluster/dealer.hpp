@@ -115,7 +115,7 @@ class Dealer {
   std::vector<std::string> ids_;
   std::uint64_t instruments_;
   risk::Aliases aliases_;
-  risk::Attachments attachments_;
+  Attachments attachments_;
   risk::Books books_;
   /// By the key and value of the entry that they write.
   std::map<std::string, Sent> sent_;

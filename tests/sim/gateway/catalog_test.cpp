@@ -1,5 +1,6 @@
 #include "catalog/active_format.hpp"
 #include "catalog/door.hpp"
+#include "catalog/messages.hpp"
 #include "client/catalog_client.hpp"
 #include "sim/gateway/rig.hpp"
 #include "sim/world/seeds.hpp"
@@ -122,7 +123,7 @@ INSTANTIATE_TEST_SUITE_P(Seed, Counted, sim::seeds(6));
 /// Adds an entry every 20 ms, and checks that its copy never loses or skips one.
 struct Collector {
   Collector(Env& env, const Cluster& cluster)
-      : client(env, cluster, "collector", {"view/n/"}, [this](const auto&) { check(); }),
+      : client(env, cluster, "collector", {"view/n/", "format/"}, [this](const auto&) { check(); }),
         ticker(env.every(20ms, [this, &env] {
           tries.push_back(
               client.change(write(fmt::format("view/n/{}", env.entropy()), ""), [](auto&) {}));
@@ -132,8 +133,7 @@ struct Collector {
   void check() {
     const std::uint64_t now = client.copy().revision();
     went_back += now < std::exchange(revision, now);
-    has_skipped |=
-        std::cmp_less(std::ranges::distance(client.copy().starting_with("view/n/")), now);
+    has_skipped |= std::cmp_less(std::ranges::distance(client.copy().starting_with("")), now);
   }
 
   std::uint64_t revision = 0;
@@ -372,8 +372,9 @@ TEST(Catalog, EachRepeatOfAChangeWaitsLonger) {
   make(rig, client, "first");
   std::vector<Duration> times;
   rig.world.network().inspector = [&](auto& from, const std::string& to, wire::Message& message) {
-    if (from == "a" && to == "g1" && message.has_catalog()) times.push_back(rig.world.elapsed());
-    return from != "a";
+    const bool is_change = message.has_catalog() && wire::catalog_message(message).has_change();
+    if (is_change && from == "a" && to == "g1") times.push_back(rig.world.elapsed());
+    return !is_change;
   };
   const Handle trying = client.change(write("view/n", ""), [](const auto&) {});
   rig.world.run_for(CatalogClient::kPatience);
