@@ -374,7 +374,8 @@ TEST(Catalog, EachRepeatOfAChangeWaitsLonger) {
   rig.world.network().inspector = [&](auto& from, const std::string& to, wire::Message& message) {
     const bool is_change = message.has_catalog() && wire::catalog_message(message).has_change();
     if (is_change && from == "a" && to == "g1") times.push_back(rig.world.elapsed());
-    return !is_change;
+    if (is_change) message.set_catalog("");
+    return true;
   };
   const Handle trying = client.change(write("view/n", ""), [](const auto&) {});
   rig.world.run_for(CatalogClient::kPatience);
