@@ -237,6 +237,11 @@ void tell_of_losses(const Job& job) {
     fmt::print("{}: the old steps and results among these entries are lost ({}).\n", log,
                list_entries(joined.lost_history));
   }
+  if (!joined.lost_attachments.empty()) {
+    fmt::print(
+        "{}: {} books or pages of alerts are damaged or missing in every folder, such as {}.\n",
+        log, joined.lost_attachments.size(), joined.lost_attachments.front());
+  }
   if (!joined.left_out.empty()) {
     fmt::print(
         "{}: {} went on beyond a damaged entry, or has an aside-* file that the log went on "

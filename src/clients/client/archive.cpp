@@ -260,6 +260,11 @@ Handle Archive::catalog_entries(const std::vector<std::pair<std::uint64_t, std::
   return start_changes(std::move(query), std::move(each), std::move(done));
 }
 
+Handle Archive::carried_attachments(std::string_view asker, Each<wire::Record> each, Done done) {
+  return start_changes(make_query(wire::Query::ATTACHMENTS, {}, {}, asker), std::move(each),
+                       std::move(done));
+}
+
 Handle Archive::start_changes(wire::Query query, Each<wire::Record> each, Done done) {
   const auto unpack = [each = std::move(each)](wire::Page& page, Request& request) {
     wire::Record record;

@@ -32,6 +32,7 @@ class Catalog {
 
  public:
   using Entries = SharedSet<Keyed, KeyOf>;
+  using Attached = SharedSet<std::pair<std::uint64_t, std::string>>;
 
   static constexpr std::size_t kMaxKeyBytes = 256;
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
@@ -73,7 +74,7 @@ class Catalog {
   /// The pairs of key and entry, in the order of their keys.
   std::ranges::subrange<Entries::Iterator> starting_with(std::string_view prefix) const;
   /// The `attached_in` and key of each entry that has an attachment, and the size of all those.
-  const auto& attached() const { return attached_; }
+  const Attached& attached() const { return attached_; }
   std::size_t attached_bytes() const { return attached_bytes_; }
   /// Of all the entries, without their attachments.
   std::size_t bytes() const;
@@ -91,7 +92,7 @@ class Catalog {
   Entries entries_;
   /// The time and key of each entry that expires.
   SharedSet<std::pair<std::int64_t, std::string>> expiries_;
-  SharedSet<std::pair<std::uint64_t, std::string>> attached_;
+  Attached attached_;
   /// By Room.
   std::array<std::size_t, kRooms + 1> bytes_{};
   std::size_t attached_bytes_ = 0;

@@ -46,7 +46,7 @@ class Log final : public ReplicatedLog {
         repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
         history_repairer_(env, config_, store_, reader_, peers_,
                           std::bind_front(&Log::last_word, this)),
-        retainer_(env, config_, store_),
+        retainer_(env, config_, store_, listener),
         ticker_(env.every(config_.election_timeout / Member::kTicksPerTimeout, [this] { tick(); })),
         checkpoint_asker_(env.every(kCheckpointAskPeriod, [this] { ask_for_checkpoint(); })) {
     wake();
@@ -130,11 +130,11 @@ class Log final : public ReplicatedLog {
   }
 
   Handle read_marked(std::string stream, std::int64_t first_key, std::int64_t last_key,
-                     std::size_t max_bytes, ReadCallback callback, Index from, Gaps gaps) override {
+                     std::size_t max_bytes, ReadCallback callback, Index from, Gaps gaps,
+                     Index to) override {
     invariant(!stream.empty(), "a stream has a name");
-    constexpr Index kEnd = std::numeric_limits<Index>::max();
     return select({.first = from,
-                   .last = kEnd,
+                   .last = to,
                    .max_bytes = max_bytes,
                    .stream = std::move(stream),
                    .first_key = first_key,
@@ -151,6 +151,9 @@ class Log final : public ReplicatedLog {
 
   std::optional<std::int64_t> first_key(std::string_view stream) const override {
     return store_.joins_archive() ? 0 : reader_.first_key(stream);
+  }
+  std::optional<std::int64_t> first_own_key(std::string_view stream) const override {
+    return reader_.first_key(stream);
   }
 
   std::vector<std::size_t> keepers(bool only_marked) const override {
@@ -275,7 +278,8 @@ class Log final : public ReplicatedLog {
             .keeps_oldest = reach.first_kept == kOrigin.index + 1,
             .all_marks = reach.first_marked == kOrigin.index + 1,
             .has_lost_start = start_record_.has_lost_start(),
-            .copying_history = history_repairer_.is_copying() || repairer_.is_copying(),
+            .copying_history = history_repairer_.is_copying() || repairer_.is_copying() ||
+                               listener_.is_fetching_carried(),
             .awaits_shelf = awaits_shelf(),
             .applied = applier_.applied(),
             .committed = std::max(store_.committed(), member_.known_committed().value_or(0)),
@@ -329,7 +333,7 @@ class Log final : public ReplicatedLog {
       held.set_first_kept(reach.first_kept);
       held.set_first_marked(reach.first_marked);
     }
-    held.set_is_copying(history_repairer_.is_copying());
+    held.set_is_copying(history_repairer_.is_copying() || listener_.is_fetching_carried());
     held.set_is_damaged(!store_.sealed_segments().damaged().empty() ||
                         !store_.history().damaged().empty());
     held.set_is_checked(scrubber_.has_checked());

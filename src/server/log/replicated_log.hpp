@@ -104,6 +104,8 @@ struct Config {
   Duration carriers_rest = 3s;
   /// Only while the log has no archive.
   Retention retention;
+  /// The listener copies what it needs of this stream's entries before they are deleted.
+  std::string carried_stream;
   OpenObjectStore open_store;
   /// The cluster's time, if it is known, by which files age. Without this the machine's is used.
   std::function<std::optional<UnixNanos>()> cluster_time;
@@ -207,6 +209,15 @@ class Listener {
   /// This replica has uploaded entries. Have `state`, an ArchiveState, logged in place of the one
   /// that note_archive() was last given, unless that has changed. It comes again until it has.
   virtual void on_archived(const std::string& /*state*/) {}
+
+  // These three are about Config::carried_stream, and may be called from inside a call.
+
+  /// Whether a checkpoint's mark of that stream may now be passed.
+  virtual bool can_carry() const { return false; }
+  /// The marked entries in [first, last] are deleted once this is true. It is asked until then.
+  virtual bool has_carried(Index /*first*/, Index /*last*/) { return true; }
+  /// Whether it may lack what other replicas have carried. That counts as copying history.
+  virtual bool is_fetching_carried() const { return false; }
 };
 
 /// A log of opaque entries that a majority of the replicas has synced to disk before any of them
@@ -260,11 +271,11 @@ class ReplicatedLog {
   enum class Gaps { kCross, kFail };
 
   /// As read(), for the entries of `stream` with keys in [first_key, last_key], which may also come
-  /// from the history. Entries before index `from` are left out.
+  /// from the history. Entries before index `from` and after `to` are left out.
   [[nodiscard]] virtual Handle read_marked(std::string stream, std::int64_t first_key,
                                            std::int64_t last_key, std::size_t max_bytes,
                                            ReadCallback callback, Index from = 0,
-                                           Gaps gaps = Gaps::kCross) = 0;
+                                           Gaps gaps = Gaps::kCross, Index to = UINT64_MAX) = 0;
 
   /// Calls back with an index before which no entry, of the mark's stream or of none, has its key
   /// or a higher one. It is within a segment of the first that has. If there is an error, it is 0.
@@ -274,6 +285,8 @@ class ReplicatedLog {
   /// The lowest key of `stream` that is retained, if any is. With an archive it is 0, since no
   /// replica has more than another.
   virtual std::optional<std::int64_t> first_key(std::string_view stream) const = 0;
+  /// The same, without the archive.
+  virtual std::optional<std::int64_t> first_own_key(std::string_view stream) const = 0;
 
   /// The ranks of the peers that keep older entries, or with `only_marked` older marked ones, by
   /// their last word. They may be down.

@@ -51,12 +51,24 @@ void Retainer::delete_released() {
     return store_.shelf().drop(shelved.front().last());
   }
   if (store_.is_resetting()) return;
-  HistoryFiles& history = store_.history();
-  if (!history.empty() && history.extent().last <= released) return history.drop_oldest();
+  const HistoryFiles& history = store_.history();
+  if (!history.empty() && history.extent().last <= released) return drop_oldest_history();
   const SealedSegment* oldest = store_.sealed_segments().find(store_.base().index + 1);
   if (oldest != nullptr && oldest->last() <= released && can_spare_oldest_segment()) {
-    store_.sealed_segments().drop_oldest();
+    drop_oldest_segment();
   }
+}
+
+void Retainer::drop_oldest_history() {
+  const Range oldest = store_.history().oldest();
+  if (listener_.has_carried(oldest.first, oldest.last)) store_.history().drop_oldest();
+}
+
+bool Retainer::drop_oldest_segment() {
+  const SealedSegment& oldest = *store_.sealed_segments().find(store_.base().index + 1);
+  if (!listener_.has_carried(oldest.first(), oldest.last())) return false;
+  store_.sealed_segments().drop_oldest();
+  return true;
 }
 
 bool Retainer::clear_shelf() {
@@ -102,6 +114,7 @@ bool Retainer::can_spare_oldest_segment() {
 
 bool Retainer::keeps(const Mark& mark, const SealedSegment& segment) const {
   if (mark.key == std::numeric_limits<std::int64_t>::max()) return false;
+  if (!mark.stream.empty() && mark.stream == carried_stream_ && listener_.can_carry()) return false;
   if (mark.stream.empty()) {
     const std::int64_t key = segment.summary ? segment.summary->loose_key() : 0;
     return key != 0 && key >= mark.key;
@@ -123,16 +136,15 @@ bool Retainer::keeps(const Mark& mark, const SealedSegment& segment) const {
 
 void Retainer::delete_oldest() {
   HistoryFiles& history = store_.history();
-  SealedSegments& sealed = store_.sealed_segments();
+  const SealedSegments& sealed = store_.sealed_segments();
   const auto oldest = [&](UnixNanos now) {
     const std::optional<UnixNanos> thinned = history.oldest_sealed_at(now);
     return thinned ? thinned : sealed.oldest_sealed_at(now);
   };
   if (!is_past(retention_.all, store_.disk_bytes(), oldest)) return;
-  if (!history.empty()) return history.drop_oldest();
-  if (!can_spare_oldest_segment()) return;
-  sealed.drop_oldest();
-  history.note_dropped(sealed.base().index);
+  if (!history.empty()) return drop_oldest_history();
+  if (can_spare_oldest_segment() && drop_oldest_segment())
+    history.note_dropped(sealed.base().index);
 }
 
 void Retainer::thin_oldest() {

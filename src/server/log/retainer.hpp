@@ -15,8 +15,12 @@ namespace comove::log {
 /// archive, and the segment is removed without being read again.
 class Retainer {
  public:
-  Retainer(Env& env, const Config& config, Store& store)
-      : env_(env), retention_(config.retention), store_(store) {}
+  Retainer(Env& env, const Config& config, Store& store, Listener& listener)
+      : env_(env),
+        retention_(config.retention),
+        carried_stream_(config.carried_stream),
+        store_(store),
+        listener_(listener) {}
 
   /// Starts whatever is due. Cheap when nothing is.
   void poll();
@@ -30,6 +34,9 @@ class Retainer {
   bool is_past(const Retention::Bound& bound, std::uint64_t bytes, Oldest oldest) const;
   /// Drops a shelved segment that is no longer needed, if there is one.
   bool clear_shelf();
+  /// These two do nothing until the listener has what it needs of that file.
+  void drop_oldest_history();
+  bool drop_oldest_segment();
   void delete_released();
   void delete_oldest();
   void thin_oldest();
@@ -40,7 +47,9 @@ class Retainer {
 
   Env& env_;
   const Retention& retention_;
+  const std::string& carried_stream_;
   Store& store_;
+  Listener& listener_;
   /// While a segment is being thinned: that segment, and what has been read of it.
   SealedSegment segment_;
   std::shared_ptr<HistoryFiles::Draft> draft_;

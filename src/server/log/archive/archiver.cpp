@@ -59,6 +59,13 @@ void Archiver::poll() {
       checkpoint.term() == 0 || !handlers_.is_current()) {
     return;
   }
+  // A restore point must need nothing that only the replicas have. That is being logged again.
+  const auto is_only_carried = [this](const log::Mark& mark) {
+    return !mark.stream.empty() && mark.stream == config_.carried_stream &&
+           mark.key < reader_.first_key(mark.stream).value_or(INT64_MAX);
+  };
+  if (state.last() == 0 && std::ranges::any_of(log::kept_marks(checkpoint), is_only_carried))
+    return;
   try {
     begin();
   } catch (const Error& obstacle) {

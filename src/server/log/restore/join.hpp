@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "log/storage/segment.hpp"
 #include "wire/roster.hpp"
@@ -38,8 +39,12 @@ struct Joined {
   /// If not empty, the folder that went on beyond `last`, or had entries that the log has since
   /// passed over. Nothing could apply those, so the new log is as an older backup would be.
   std::string left_out;
+  /// The catalog's keys whose attachments had been carried out of the log, and are in no folder.
+  std::vector<std::string> lost_attachments;
 
-  bool is_whole() const { return lost.empty() && lost_history.empty() && left_out.empty(); }
+  bool is_whole() const {
+    return lost.empty() && lost_history.empty() && left_out.empty() && lost_attachments.empty();
+  }
 };
 
 struct NamedDisk {

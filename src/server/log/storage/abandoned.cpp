@@ -17,7 +17,7 @@ constexpr const char* kMarkFile = "abandoned";
 
 bool is_of_the_log(std::string_view name) {
   constexpr std::array kStarts{"vote",     "roster",   "checkpoint", "segment-",
-                               "earlier-", "history-", "retained"};
+                               "earlier-", "history-", "retained",   "attachments-"};
   return std::ranges::any_of(kStarts, [&](const char* start) { return name.starts_with(start); });
 }
 

@@ -1,3 +1,4 @@
 comove_library(gateway
-  PUBLIC comove::admission comove::catalog comove::cluster comove::factors comove::log comove::market
+  PUBLIC comove::admission comove::catalog comove::client comove::cluster comove::factors comove::log
+    comove::market
   PRIVATE comove::list_engine comove::users)

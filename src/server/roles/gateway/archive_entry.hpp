@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "roles/gateway/attachment_keeper.hpp"
+#include "roles/gateway/attachments/renewer.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/serving/catalog_service.hpp"
 #include "roles/gateway/state/ledger.hpp"
@@ -16,7 +16,7 @@ class ArchiveEntry {
  public:
   /// The references outlive this.
   ArchiveEntry(Env& env, log::ReplicatedLog& log, const Ledger& committed, CatalogService& service,
-               AttachmentKeeper& attachments)
+               AttachmentRenewer& attachments)
       : env_(env), log_(log), committed_(committed), service_(service), attachments_(attachments) {}
 
   /// Call it whenever the catalog has changed.
@@ -37,7 +37,7 @@ class ArchiveEntry {
   log::ReplicatedLog& log_;
   const Ledger& committed_;
   CatalogService& service_;
-  AttachmentKeeper& attachments_;
+  AttachmentRenewer& attachments_;
   log::Retention own_limits_ = attachments_.retention();
   std::string state_;
   std::optional<UnixNanos> level_at_;

@@ -9,7 +9,8 @@
 #include "cluster/cluster.hpp"
 #include "log/replicated_log.hpp"
 #include "roles/gateway/archive_entry.hpp"
-#include "roles/gateway/attachment_keeper.hpp"
+#include "roles/gateway/attachments/carrier.hpp"
+#include "roles/gateway/attachments/renewer.hpp"
 #include "roles/gateway/ingest/feed_service.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/lists/list_service.hpp"
@@ -60,12 +61,18 @@ class Gateway : public Role, private log::Listener {
   void on_apply(log::Index index, std::string_view payload) override;
   void on_leadership(bool leading) override;
   void on_archived(const std::string& state) override { archive_.propose(state); }
+  bool can_carry() const override;
+  bool has_carried(log::Index first, log::Index last) override {
+    return carrier_.has_carried(first, last);
+  }
+  bool is_fetching_carried() const override { return carrier_.is_copying(); }
 
   void propose(wire::ArchiveMessage& proposal);
   std::unique_ptr<Dialer> dial_leader(const wire::Hello& hello, Dialer::Handlers handlers);
   CatalogService::Handlers catalog_handlers(const wire::Hello& hello);
   std::string finish_upgrade(std::uint32_t format);
   bool is_current() const;
+  bool keeps_attachments_in_log() const;
   void after_commits();
   void tick();
   void report_later();
@@ -85,6 +92,7 @@ class Gateway : public Role, private log::Listener {
   /// The oldest step that retention must keep. Empty until a seal has been applied.
   std::optional<log::Mark> keep_from_;
   std::unique_ptr<log::ReplicatedLog> log_;
+  AttachmentCarrier carrier_{env_, cluster_, name_, *log_, committed_};
   Unpacker unpacker_;
   Checkpointer checkpointer_;
   FeedService feeds_;
@@ -95,7 +103,7 @@ class Gateway : public Role, private log::Listener {
   RestoredAccess restored_access_;
   AuditRelay audit_relay_;
   CatalogService catalog_;
-  AttachmentKeeper attachments_;
+  AttachmentRenewer attachments_;
   ArchiveEntry archive_{env_, *log_, committed_, catalog_, attachments_};
   ListService lists_;
   SeatService seats_;

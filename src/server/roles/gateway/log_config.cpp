@@ -1,5 +1,7 @@
 #include "roles/gateway/log_config.hpp"
 
+#include "roles/gateway/state/ledger.hpp"
+
 namespace comove {
 
 log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
@@ -16,6 +18,7 @@ log::Config log_config(const Cluster& cluster, const NodeSpec& spec) {
   config.retention.unmarked.max_age = std::chrono::days{cluster.tuning.retention_quote_days};
   config.retention.all.max_bytes = cluster.tuning.retention_bytes;
   config.retention.all.max_age = std::chrono::days{cluster.tuning.retention_days};
+  config.carried_stream = kCatalogStream;
   return config;
 }
 

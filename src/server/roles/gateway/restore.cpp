@@ -6,6 +6,7 @@
 #include "catalog/archive_key.hpp"
 #include "comove/record.pb.h"
 #include "market/stepper.hpp"
+#include "roles/gateway/attachments/restoring.hpp"
 #include "roles/gateway/log_config.hpp"
 #include "roles/gateway/state/ledger.hpp"
 
@@ -70,7 +71,13 @@ Restored restore_from_folders(Disk& into, const Cluster& cluster,
                               std::uint64_t lot, UnixNanos now) {
   const log::Config config = first_gateway_of(cluster);
   const log::Folder folder(into, config.cluster_id);
-  return finish(folder, config, log::join_folders(from, folder, config, now), use, lot);
+  log::Joined joined = log::join_folders(from, folder, config, now);
+  Saved saved(joined.checkpoint);
+  std::vector<std::string> lost =
+      restore_attachments(from, folder, config.cluster_id, saved.catalog);
+  // An archive has those that the folders lack.
+  if (saved.archive_entry().value().empty()) joined.lost_attachments = std::move(lost);
+  return finish(folder, config, std::move(joined), use, lot);
 }
 
 Restored restore_from_archive(Disk& into, const Cluster& cluster, archive::Restorable from,

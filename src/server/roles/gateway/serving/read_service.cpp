@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "roles/gateway/serving/queries.hpp"
+#include "roles/gateway/attachments/answers.hpp"
 #include "roles/gateway/serving/step_share.hpp"
 #include "wire/result.hpp"
 #include "wire/rules.hpp"
@@ -103,7 +103,7 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
   }
   // The reply gives the place back, also if it comes at once.
   reader.queries[query.id()] = nullptr;
-  Handle reading = answer_query(query, log_, committed_, reply);
+  Handle reading = answer_with_carried(query, name_, log_, committed_, carrier_, reply);
   if (const auto open = reader.queries.find(query.id()); open != reader.queries.end()) {
     open->second = std::move(reading);
   }

@@ -18,6 +18,8 @@
 
 namespace comove {
 
+class AttachmentCarrier;
+
 /// A gateway's conversations with those who follow or query the committed log.
 class ReadService {
  public:
@@ -43,11 +45,12 @@ class ReadService {
 
   /// `name` is the gateway's, and `tuning` is the text that summaries carry.
   ReadService(Env& env, std::string name, log::ReplicatedLog& log, const Ledger& committed,
-              std::string tuning, Propose propose)
+              AttachmentCarrier& carrier, std::string tuning, Propose propose)
       : env_(env),
         name_(std::move(name)),
         log_(log),
         committed_(committed),
+        carrier_(carrier),
         tuning_(std::move(tuning)),
         propose_(std::move(propose)) {}
 
@@ -107,6 +110,7 @@ class ReadService {
   std::string name_;
   log::ReplicatedLog& log_;
   const Ledger& committed_;
+  AttachmentCarrier& carrier_;
   std::string tuning_;
   std::function<std::string()> doubt_;
   Propose propose_;
