@@ -13,7 +13,8 @@ inline constexpr Duration kSegmentTime = 11min;
 
 /// A step a minute and a quote every five seconds, with an operator who follows the archive.
 struct Archived {
-  explicit Archived(std::uint64_t seed, std::uint64_t quote_bytes = 0)
+  explicit Archived(std::uint64_t seed, std::uint64_t quote_bytes = 0,
+                    std::uint32_t format = wire::own_formats().newest)
       : rig(seed,
             [&](Cluster& cluster) {
               cluster.settings.set_step_s(60);
@@ -22,6 +23,7 @@ struct Archived {
               cluster.settings.set_list_reach(0);
               cluster.tuning.election_timeout = 1500ms;
               cluster.tuning.retention_quote_bytes = quote_bytes;
+              cluster.formats.newest = format;
             }),
         producer(rig.produce("a", {})),
         watcher(rig.watch("watcher")),
