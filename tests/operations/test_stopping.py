@@ -57,9 +57,17 @@ def test_status_fails_while_a_feed_is_connected_and_every_screen_is_stale(tmp_pa
         cluster.run("status", "--wait", 60)
 
 
+def is_past_the_last_result(cluster):
+    sealed = cluster.node(cluster.leader())["version"]
+    publisher = cluster.node("publisher-1")
+    return publisher["state"] == "stale" and publisher["version"] == sealed
+
+
 def test_a_restart_can_be_checked_in_a_quiet_night(tmp_path: Path) -> None:
     with NodeCluster(tmp_path) as cluster:
         cluster.run("gen", "--instruments", 20, "--history", 0, "--seconds", 2)
+        # Night begins once the last result is too old. A publisher is also stale as it starts.
+        wait_for(lambda: is_past_the_last_result(cluster))
         cluster.stop_nodes("publisher-1")
         assert cluster.run("status", "--expect", "ready", check=False).returncode == 1
         cluster.start_nodes("publisher-1")
