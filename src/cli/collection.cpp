@@ -57,14 +57,15 @@ Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request req
   std::string& revision = seen != nullptr ? *seen : own;
   for (int races = 0;; ++races) {
     if (races > 0 || revision.empty()) {
-      const Publishers::Answer listing =
-          publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}});
-      revision = cell_of(listing.value(), "revision");
+      Publishers::Answer listing = publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}});
+      if (!listing.is_ok()) return listing;
+      revision = cell_of(listing.body, "revision");
     }
     request.headers["Seen-Revision"] = revision;
     Publishers::Answer answer = publishers.ask(request);
     if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
-    if (races == kMaxRaces) throw Error("{}", answer.reason);
+    answer.may_pass = true;
+    if (races == kMaxRaces) return answer;
   }
 }
 

@@ -76,8 +76,9 @@ class TradeStream {
   void send(json::object books) {
     while (!books.empty()) {
       const json::object body{{"books", books}, {"stream", name_}, {"sequence", ++sequence_}};
-      const Publishers::Answer answer =
-          publishers_.ask({.method = "PATCH", .path = "/v1/books", .body = screen::compact(body)});
+      const Publishers::Answer answer = send_in_order(
+          publishers_, {.method = "PATCH", .path = "/v1/books", .body = screen::compact(body)},
+          &seen_);
       if (const std::string book = cell_of(answer.body, "book"); !book.empty()) {
         spdlog::warn("left out trades in {}: {}", book, answer.reason);
         left_out_ += books.at(book).as_object().size();
@@ -85,6 +86,7 @@ class TradeStream {
       } else if (answer.may_pass) {
         spdlog::warn("trades are waiting: {}", answer.reason);
       } else {
+        seen_ = cell_of(answer.value(), "revision");
         return report(answer.value(), std::move(books));
       }
     }
@@ -102,6 +104,8 @@ class TradeStream {
   bool prints_;
   std::string name_;
   std::uint64_t sequence_ = 0;
+  /// With this, a batch that we give up cannot undo what a later run or anybody else sets.
+  std::string seen_;
   std::map<std::string, std::map<std::string, double>> waiting_;
   std::size_t sent_ = 0;
   std::size_t left_out_ = 0;

@@ -2,10 +2,10 @@
 
 import pytest
 
-from support.cluster import wait_for
+from support.cluster import comove, wait_for
 from support.planned import PlannedCluster
 from support.small_market import start_feed
-from support.users import audited, user
+from support.users import audited, client_file, user
 from support.webhook import Webhook
 
 BOOK = {"positions": {"XOM": 987654}}
@@ -131,3 +131,14 @@ def test_trades_need_the_right_to_manage_each_book_and_are_audited(cluster):
     assert owner("GET", "/v1/books/shown")[1]["positions"] == BOOK["positions"]
     assert owner("GET", "/v1/books/lent")[1]["positions"] == {"XOM": 1}
     assert audited(cluster, who="user:uma", what="traded in")["what"] == "traded in lent@user:tia"
+
+
+def test_the_largest_batch_of_a_user_with_a_long_name_is_made(cluster, tmp_path):
+    keeper = user(cluster, "keeper-" + "x" * 60 + "@prime.example.com")
+    names = [f"account-{number:06}" for number in range(10_000)]
+    file = tmp_path / "books.csv"
+    file.write_text("".join(f"{name},XOM,1\n" for name in names))
+    own = client_file(cluster, tmp_path / "keeper", keeper.token)
+    comove("books", "load", "--plain", file, "--cluster", own)
+    assert keeper("PATCH", "/v1/books", {"books": dict.fromkeys(names, {"XOM": 2})})[0] == 200
+    assert keeper("GET", f"/v1/books/{names[-1]}")[1]["positions"] == {"XOM": 2}

@@ -53,8 +53,10 @@ class Publishers:
         return self._ask("POST", path, {}, json.dumps(body), {})
 
     def patch(self, path: str, body: Document) -> Document:
-        """For a change whose body says where it stands among others."""
-        return self._ask("PATCH", path, {}, json.dumps(body), {})
+        """As `change`, for one of a series whose answers give the catalog's revision."""
+        answer = self.change("PATCH", path, body, {}, among_many=True)
+        self._seen = str(answer["revision"])
+        return answer
 
     def change(
         self, method: str, path: str, body: Document | None, headers: dict[str, str],

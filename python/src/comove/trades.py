@@ -63,7 +63,8 @@ class Stream:
                 if isinstance(error, Refused) and error.book:
                     refused += len(books.pop(error.book))
                     warnings.warn(f"left out trades in {error.book}: {error}", stacklevel=2)
-                elif isinstance(error, Refused) and not error.may_pass:
+                elif (isinstance(error, Refused) and not error.may_pass
+                      and error.cause != "overtaken"):
                     raise
                 else:
                     warnings.warn(f"trades are waiting: {error}", stacklevel=2)

@@ -15,6 +15,11 @@ constexpr Duration kConfirmPatience = 2s;
 constexpr Duration kRetryPeriod = 200ms;
 /// Names share this many entries, so that a name that is dropped leaves none of its own behind.
 constexpr std::uint64_t kFences = 4096;
+constexpr Duration kFirstPause = 4ms;
+constexpr int kMostDoublings = 7;
+/// A request that is overtaken again within this time may be starving.
+constexpr Duration kRepeatTime = 10s;
+constexpr std::size_t kMostOvertaken = 4096;
 
 }  // namespace
 
@@ -29,7 +34,8 @@ void Jobs::when_current(std::function<void(bool)> next) {
 
 void Jobs::confirm() {
   const auto waiting = std::make_shared<decltype(unconfirmed_)>(std::exchange(unconfirmed_, {}));
-  const auto settle = [this, waiting](bool is_current) {
+  const auto settle = [this, waiting, since = env_.now()](bool is_current) {
+    note_wait(since);
     const auto all = std::move(*waiting);
     confirming_.reset();
     patience_.reset();
@@ -64,7 +70,8 @@ void Jobs::start(Job job) {
   }
   weight_ += job.weight;
   weights_[job.asker.who.name] += job.weight;
-  job.deadline = env_.now() + kPatience;
+  job.came_at = env_.now();
+  job.known = catalog_.copy().revision();
   const auto ref = jobs_.insert(jobs_.end(), std::move(job));
   ref->is_pooled&& publisher_.has_quorum() ? line_up(ref) : confirm_for(ref, &Jobs::line_up);
 }
@@ -72,6 +79,7 @@ void Jobs::start(Job job) {
 void Jobs::confirm_for(Ref job, void (Jobs::*next)(Ref)) {
   when_current([this, job, next](bool is_current) {
     job->is_confirmed = true;
+    if (env_.now() < job->came_at + kLongStall) job->known = catalog_.copy().revision();
     is_current ? (this->*next)(job) : finish(job, cut_off());
   });
 }
@@ -95,9 +103,7 @@ void Jobs::make_ready(Ref job) {
   if (running_) return;
   running_ = env_.after(0s, [this] {
     const Handle own = std::move(running_);
-    for (const Ref each : std::exchange(ready_, {})) {
-      if (std::optional<Commit> change = run(each)) commit(each, std::move(*change));
-    }
+    for (const Ref each : std::exchange(ready_, {})) commit(each);
   });
 }
 
@@ -130,7 +136,7 @@ std::optional<Jobs::Commit> Jobs::run(Ref job) {
 
 std::optional<Response> Jobs::obstacle_to(const Job& job) const {
   // A caller that has hung up may have gone on to other changes, at another publisher.
-  if (env_.now() > job.deadline || (job.call && !job.asker.is_waiting())) {
+  if (env_.now() > job.came_at + kPatience || (job.call && !job.asker.is_waiting())) {
     return job.call ? undecided()
                     : error_response(Status::service_unavailable,
                                      "the log could not be read in time; try again");
@@ -141,7 +147,22 @@ std::optional<Response> Jobs::obstacle_to(const Job& job) const {
   return job.call->refusal_by(catalog_.copy());
 }
 
-bool Jobs::fence(const Call& call, Commit& commit) const {
+std::optional<Jobs::Commit> Jobs::draw_up(Ref job) {
+  std::optional<Commit> commit = run(job);
+  if (!commit) return std::nullopt;
+  const Call& call = job->call.value();
+  const std::uint64_t fenced_in = fence(call, *commit);
+  std::optional<std::uint64_t> seen = call.preconditions.seen();
+  if (!seen && stalled_until_ >= job->came_at + kLongStall) seen = job->known;
+  if (seen && !commit->what.empty() &&
+      (fenced_in > *seen || (commit->undoes && commit->undoes(*seen)))) {
+    refuse_as_overtaken(job, *commit, *seen);
+    return std::nullopt;
+  }
+  return commit;
+}
+
+std::uint64_t Jobs::fence(const Call& call, Commit& commit) const {
   const Catalog& catalog = catalog_.copy();
   wire::CatalogChange& change = commit.change;
   const int first = change.conditions_size();
@@ -155,74 +176,138 @@ bool Jobs::fence(const Call& call, Commit& commit) const {
     // An entry that is written is its own fence, so trades in different books never conflict.
     if (commit.what.empty() || call.is_delete) change.add_writes()->set_key(key);
   }
-  const std::optional<std::uint64_t> seen = call.preconditions.seen();
-  return seen && std::any_of(change.conditions().begin() + first, change.conditions().end(),
-                             [&](const auto& condition) { return condition.revision() > *seen; });
+  std::uint64_t newest = 0;
+  for (int at = first; at < change.conditions_size(); ++at) {
+    newest = std::max(newest, change.conditions(at).revision());
+  }
+  return newest;
 }
 
-void Jobs::commit(Ref job, Commit commit) {
-  const bool is_overtaken = fence(job->call.value(), commit);
-  if (!commit.what.empty()) {
-    if (is_overtaken) return finish(job, overtaken());
-    registry_.audit_in(commit.change, job->asker.who, users::Event::kChange, commit.what);
-  }
-  wire::CatalogChange change = std::move(commit.change);
-  job->committing = catalog_.change(
-      std::move(change), [this, job, commit = std::move(commit)](const wire::CatalogOutcome& it) {
-        job->committing.reset();
-        conclude(job, commit, it);
+/// Only the caller can say that it still wants the change. A hold lets its next try through.
+void Jobs::refuse_as_overtaken(Ref job, const Commit& commit, std::uint64_t seen) {
+  const Call& call = job->call.value();
+  if (!call.preconditions.seen()) return finish(job, undecided());
+  if (overtaken_at_.size() >= kMostOvertaken) overtaken_at_.clear();
+  const auto [last, is_first] = overtaken_at_.try_emplace(call.key, env_.now());
+  const bool is_repeat = !is_first && env_.now() < last->second + kRepeatTime;
+  last->second = env_.now();
+  after_holding(job, is_repeat && commit.hold ? commit.hold(seen) : wire::CatalogChange{},
+                [this, job] { finish(job, overtaken()); });
+}
+
+void Jobs::after_holding(Ref job, wire::CatalogChange hold, std::function<void()> next) {
+  if (hold.writes().empty()) return next();
+  job->under_way = catalog_.change(
+      std::move(hold), [this, since = env_.now(), next = std::move(next)](const auto& /*outcome*/) {
+        note_wait(since);
+        next();
       });
+}
+
+void Jobs::commit(Ref job) {
+  std::optional<Commit> commit = draw_up(job);
+  if (!commit) return;
+  wire::CatalogChange change = std::move(commit->change);
+  if (!commit->what.empty()) {
+    registry_.audit_in(change, job->asker.who, users::Event::kChange, commit->what);
+  }
+  Members members;
+  members.emplace_back(job, std::move(*commit));
+  job->under_way = send(std::move(change), std::move(members));
 }
 
 void Jobs::drain_soon() {
   if (draining_ || pool_.empty()) return;
   const Instant now = env_.now();
-  draining_ = env_.after(std::max(drained_at_ + kPoolPeriod, now) - now, [this] { drain(); });
+  draining_ = env_.after(std::max(drain_at_, now) - now, [this] { drain(); });
 }
 
 void Jobs::drain() {
+  ++pool_number_;
   PooledChange pooled;
-  std::vector<std::pair<Ref, Commit>> members;
-  for (auto left = pool_.size(); left > 0 && pooled.bytes() < kPoolBytes; --left) {
+  Members members;
+  // Of two that set one thing, the later must come last.
+  std::ranges::stable_sort(pool_, {}, [](Ref job) { return job->came_at; });
+  bool is_full = false;
+  for (auto left = pool_.size(); left > 0 && !is_full; --left) {
     const Ref job = pool_.front();
     pool_.pop_front();
-    std::optional<Commit> commit = run(job);
+    std::optional<Commit> commit = draw_up(job);
     if (!commit) continue;
-    if (fence(job->call.value(), *commit) && !commit->what.empty()) {
-      finish(job, overtaken());
-      continue;
+    // A large one goes alone, so that it alone can be too large.
+    if (!members.empty() && commit->change.ByteSizeLong() > kPoolBytes) {
+      pool_.push_front(job);
+      is_full = true;
+      break;
     }
     pooled.add(std::move(commit->change), job->asker.who, commit->what, commit->things);
     members.emplace_back(job, std::move(*commit));
+    is_full = pooled.bytes() >= kPoolBytes;
   }
   draining_.reset();
   if (members.empty()) return drain_soon();
-  drained_at_ = pooled.bytes() < kPoolBytes ? env_.now() : Instant::min();
-  auto done = [this, members = std::move(members)](const wire::CatalogOutcome& outcome) {
-    const std::deque<Ref> later = std::exchange(pool_, {});
-    for (const auto& [job, commit] : members) conclude(job, commit, outcome);
-    pool_.insert(pool_.end(), later.begin(), later.end());
-    if (outcome.verdict() == wire::CatalogOutcome::CONFLICT) drained_at_ = Instant::min();
+  drain_at_ = env_.now() + (is_full ? 0s : kPoolPeriod);
+  draining_ = send(pooled.finish(env_, registry_), std::move(members), [this](bool is_void) {
+    pool_conflicts_ = is_void ? pool_conflicts_ + 1 : 0;
+    if (is_void) drain_at_ = env_.now() + pause_after(pool_conflicts_ - 1);
     draining_.reset();
     drain_soon();
-  };
-  draining_ = catalog_.change(pooled.finish(env_, registry_), std::move(done));
+  });
 }
 
-void Jobs::conclude(Ref job, const Commit& commit, const wire::CatalogOutcome& outcome) {
+Handle Jobs::send(wire::CatalogChange change, Members members, std::function<void(bool)> next) {
+  auto done = [this, members = std::move(members), next = std::move(next), since = env_.now(),
+               drawn_in = catalog_.copy().revision()](const wire::CatalogOutcome& outcome) {
+    note_wait(since);
+    const bool is_void = outcome.verdict() == wire::CatalogOutcome::CONFLICT;
+    for (const auto& [job, commit] : members) {
+      is_void ? repeat(job, commit, drawn_in) : finish(job, answer_to(*job, commit, outcome));
+    }
+    if (next) next(is_void);
+  };
+  return catalog_.change(std::move(change), std::move(done));
+}
+
+void Jobs::note_wait(Instant since) {
+  if (env_.now() >= since + kLongStall) stalled_until_ = env_.now();
+}
+
+void Jobs::repeat(Ref job, const Commit& commit, std::uint64_t drawn_in) {
+  // The pool waits as a whole. Those that may have voided it wait longer, and let the rest pass.
+  if (job->is_pooled && !(commit.undoes && commit.undoes(drawn_in))) return make_ready(job);
+  ++job->conflicts;
+  const bool may_hold = commit.hold && (!job->is_pooled || job->conflicts > 2);
+  wire::CatalogChange hold = may_hold ? commit.hold(drawn_in) : wire::CatalogChange{};
+  // Trades wait for as long as a holder does.
+  const Duration pause = pause_after(job->conflicts - (hold.writes().empty() ? 0 : 1));
+  after_holding(job, std::move(hold), [this, job, pause] {
+    job->under_way = env_.after(pause, [this, job] { make_ready(job); });
+  });
+}
+
+Duration Jobs::pause_after(int conflicts) {
+  if (conflicts == 0) return 0s;
+  const Duration half = kFirstPause * (1 << std::min(conflicts - 1, kMostDoublings)) / 2;
+  return half + Duration{env_.entropy() % half.count()};
+}
+
+Response Jobs::answer_to(const Job& job, const Commit& commit,
+                         const wire::CatalogOutcome& outcome) {
   using Outcome = wire::CatalogOutcome;
-  if (outcome.verdict() == Outcome::CONFLICT) return make_ready(job);
-  if (outcome.verdict() == Outcome::FULL) return finish(job, catalog_full(job->call->noun()));
-  if (outcome.verdict() == Outcome::TOO_LARGE) {
-    return finish(job, limit_response(Status::payload_too_large, "stored_bytes",
-                                      "this is too long to store; use fewer or shorter symbols"));
+  if (outcome.verdict() == Outcome::FULL) {
+    return job.is_pooled ? too_often("catalog", "the cluster is still storing earlier trades")
+                         : catalog_full(job.call.value().noun());
   }
-  if (outcome.verdict() != Outcome::MADE) return finish(job, undecided());
+  if (outcome.verdict() == Outcome::TOO_LARGE) {
+    return limit_response(Status::payload_too_large, "stored_bytes",
+                          "this is too long to store; use fewer or shorter symbols");
+  }
+  if (outcome.verdict() != Outcome::MADE) return undecided();
   wire::CatalogEntry stamp;
   stamp.set_revision(outcome.revision());
   stamp.set_sealed(outcome.sealed());
   stamp.set_written_ns(outcome.time_ns());
-  finish(job, commit.answer(stamp));
+  return commit.answer(stamp);
 }
 
 void Jobs::finish(Ref job, std::optional<Response> response) {

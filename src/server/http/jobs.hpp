@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 #include <functional>
 #include <list>
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <variant>
 #include <vector>
 
@@ -31,6 +33,7 @@ struct Asker {
 /// - the caller's credential holds, and it may manage the thing, when the change is drawn up;
 /// - the change is void if the thing is changed first;
 /// - a request that its caller has given up undoes no later one;
+/// - each repeat after a conflict waits longer, and others cannot starve it for good;
 /// - the log has the change and its audit line, or neither.
 class Jobs {
  public:
@@ -41,6 +44,9 @@ class Jobs {
   /// Changes of views count this many times, since each is weighed against all views.
   static constexpr std::size_t kViewWeight = 8;
   static constexpr Duration kPatience = 15s;
+  /// A caller's machine may die with its connection open. So once the log has kept a change waiting
+  /// this long, it counts as having the Seen-Revision at which it came.
+  static constexpr Duration kLongStall = 1s;
   /// Pooled changes go to the log at most this often, unless they are over so many bytes.
   static constexpr Duration kPoolPeriod = 20ms;
   static constexpr std::size_t kPoolBytes = 256 << 10;
@@ -59,6 +65,11 @@ class Jobs {
     std::function<Response(const wire::CatalogEntry& stamp)> answer;
     /// Of a pooled change: the things that `what` was done to. One caller's share a line.
     std::vector<std::string> things;
+    /// These are for what trades can change without failing a condition. The first says whether it
+    /// would undo anything later than that revision. The second gives a change that holds back such
+    /// trades as have got in its way since then, if any have.
+    std::function<bool(std::uint64_t revision)> undoes;
+    std::function<wire::CatalogChange(std::uint64_t revision)> hold;
   };
   using Step = std::variant<Wait, HandedOn, Response, Commit>;
   /// It is called again after a wait or a conflict. An Error from it is answered with 400.
@@ -83,6 +94,8 @@ class Jobs {
   /// until the copy is known to be current. What they write under a bare prefix is joined into one
   /// new entry. Unless it `takes_turns`, it may be made together with others of the call's key.
   void pool(Asker asker, Call call, Attempt attempt, bool takes_turns);
+  /// Pooled attempts that find the same number here may be made as one change.
+  std::uint64_t pool_number() const { return pool_number_; }
 
   /// Soon tries those that wait again.
   void wake();
@@ -96,12 +109,17 @@ class Jobs {
     bool is_pooled = false;
     bool takes_turns = true;
     bool is_confirmed = false;
-    Instant deadline;
+    Instant came_at;
+    /// The copy's revision as it came.
+    std::uint64_t known = 0;
+    int conflicts = 0;
     /// Jobs with the same one run in order. It is empty until this one is among them.
     std::string turn;
-    Handle committing;
+    /// Its own change or hold, or its wait after a conflict.
+    Handle under_way;
   };
   using Ref = std::list<Job>::iterator;
+  using Members = std::vector<std::pair<Ref, Commit>>;
 
   void confirm();
   void start(Job job);
@@ -110,13 +128,25 @@ class Jobs {
   void confirm_for(Ref job, void (Jobs::*next)(Ref));
   /// Returns the job's change, unless it is over or waits.
   std::optional<Commit> run(Ref job);
+  /// The same, with its fences, unless it is overtaken.
+  std::optional<Commit> draw_up(Ref job);
   std::optional<Response> obstacle_to(const Job& job) const;
-  /// Returns whether a later request may have come after the call's Seen-Revision.
-  bool fence(const Call& call, Commit& commit) const;
-  void commit(Ref job, Commit commit);
+  /// Returns the newest revision of the fences.
+  std::uint64_t fence(const Call& call, Commit& commit) const;
+  void refuse_as_overtaken(Ref job, const Commit& commit, std::uint64_t seen);
+  /// Makes the change, if it writes anything, and then calls `next`.
+  void after_holding(Ref job, wire::CatalogChange hold, std::function<void()> next);
+  void commit(Ref job);
   void drain_soon();
   void drain();
-  void conclude(Ref job, const Commit& commit, const wire::CatalogOutcome& outcome);
+  /// Concludes the members once the log has decided their change, and then calls `next`, if any.
+  [[nodiscard]] Handle send(wire::CatalogChange change, Members members,
+                            std::function<void(bool is_void)> next = {});
+  void note_wait(Instant since);
+  void repeat(Ref job, const Commit& commit, std::uint64_t drawn_in);
+  Duration pause_after(int conflicts);
+  static Response answer_to(const Job& job, const Commit& commit,
+                            const wire::CatalogOutcome& outcome);
   void finish(Ref job, std::optional<Response> response);
 
   Env& env_;
@@ -142,7 +172,14 @@ class Jobs {
   std::deque<Ref> pool_;
   /// The wait for the pool's next change, and then that change.
   Handle draining_;
-  Instant drained_at_ = Instant::min();
+  Instant drain_at_ = Instant::min();
+  std::uint64_t pool_number_ = 0;
+  /// Of the pool's last changes in a row.
+  int pool_conflicts_ = 0;
+  /// The end of the last long stall.
+  Instant stalled_until_ = Instant::min();
+  /// When a request about each of these keys was last overtaken.
+  std::map<std::string, Instant> overtaken_at_;
 };
 
 }  // namespace comove::http

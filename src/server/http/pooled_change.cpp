@@ -9,6 +9,8 @@ namespace {
 
 /// The audit trail cuts lines that are much longer.
 constexpr std::size_t kLineBytes = 1600;
+/// About what a line has besides its things.
+constexpr std::size_t kHeadingBytes = 300;
 
 }  // namespace
 
@@ -27,8 +29,11 @@ void PooledChange::add(wire::CatalogChange change, const users::Caller& who,
     }
   }
   if (what.empty()) return;
-  Deed& deed = deeds_.try_emplace({what, who.name, who.token}, who).first->second;
-  deed.things.insert(things.begin(), things.end());
+  const auto [deed, is_new] = deeds_.try_emplace({what, who.name, who.token}, who);
+  if (is_new) bytes_ += kHeadingBytes;
+  for (const std::string& thing : things) {
+    if (deed->second.things.insert(thing).second) bytes_ += thing.size();
+  }
 }
 
 wire::CatalogChange PooledChange::finish(Env& env, const users::Registry& registry) {

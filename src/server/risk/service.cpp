@@ -81,6 +81,7 @@ void Service::take(const std::vector<std::string>& keys) {
   if (std::ranges::any_of(keys, is_of_books)) parts().books.take(catalog_.copy(), keys);
   for (const std::string& key : keys) {
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
+    if (key.starts_with(kHoldPrefix) && entry == nullptr) on_news_();
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
     if (key == factors::kFittedKey) parts().fitter.review(parts().market.usual().past());
     if (key.starts_with(kSignInPrefix)) parts().rules.take_sign_in(key, entry);

@@ -112,6 +112,21 @@ TEST_F(Budget, OpenBytesCoverWhatThinTwinsOfASiteAddToACheckpointUntilItIsSealed
   EXPECT_LT(ledger.open_bytes(), 100U);
 }
 
+TEST_F(Budget, ACatalogThatFormat7LetGrowTooLargeIsNotCheckpointedUntilItShrinks) {
+  const auto set_state = [&](std::size_t bytes) {
+    wire::CatalogChange change;
+    change.add_writes()->set_key("fired/a");
+    change.mutable_writes(0)->set_value(std::string(bytes, 'x'));
+    apply_in_format(7,
+                    [&](wire::Record& record) { record.set_catalog(change.SerializeAsString()); });
+  };
+  ledger.set_weight(1024);
+  set_state(log::kMaxCheckpointBytes / 1024);
+  EXPECT_FALSE(ledger.fits_checkpoint());
+  set_state(budget_of_all() / 1024);
+  EXPECT_TRUE(ledger.fits_checkpoint());
+}
+
 TEST_F(Budget, ThinLinesThatBurstItAreSealedWithoutWaitingAndFitACheckpoint) {
   for (int line = 0; line < wire::kMaxLines; ++line)
     start(std::to_string(line), wire::kFirstActiveFormat);

@@ -35,6 +35,16 @@ std::optional<Response> refuse_growth(const risk::Books& books, const std::strin
   return std::nullopt;
 }
 
+std::optional<Response> refuse_shares(const risk::Books& books, const risk::BookHead* former,
+                                      const risk::BookHead& wanted) {
+  const std::size_t freed = former != nullptr ? Catalog::charge_of(former->entry) : 0;
+  const std::size_t taken = Catalog::charge_of(wanted.entry);
+  const std::size_t held = books.count_of(wanted.book.owner()).charge;
+  if (taken <= freed || held - freed + taken <= budget_of(Room::kBooks) / 2) return std::nullopt;
+  return limit_response(Status::too_many_requests, "owner_books",
+                        "this owner's books have too many shares in all; share them with teams");
+}
+
 Response lost(std::string_view id, Version version) {
   if (version == Version::max()) {
     return error_response(

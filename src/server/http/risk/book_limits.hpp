@@ -24,6 +24,11 @@ std::optional<Response> refuse_growth(const risk::Books& books, const std::strin
                                       const risk::BookHead* former, std::size_t positions,
                                       std::size_t bytes, const risk::Revision* present);
 
+/// The answer, if the entry `wanted` would take its owner's books past half of the catalog's room
+/// for books. Only shares can bring them near that.
+std::optional<Response> refuse_shares(const risk::Books& books, const risk::BookHead* former,
+                                      const risk::BookHead& wanted);
+
 /// The log no longer has the book's positions at that version, which may be the greatest.
 Response lost(std::string_view id, Version version);
 

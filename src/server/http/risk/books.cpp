@@ -7,6 +7,7 @@
 
 #include "http/risk/book_limits.hpp"
 #include "http/risk/risk_api.hpp"
+#include "risk/books/holds.hpp"
 #include "risk/gains/reports.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
@@ -26,14 +27,12 @@ constexpr std::size_t kReadAhead = 2048;
 constexpr std::size_t kPositionsInASlice = 40'000;
 constexpr std::size_t kPositionsBesideRules = 2000;
 constexpr std::size_t kComingWeight = 10;
-/// No caller gives a batch of trades up sooner.
-constexpr Duration kLeastPatience = 1s;
 
-/// Voids the batches that have been on their way for kLeastPatience, or one that was given up could
-/// undo this change. To void them all would starve trades while many books are loaded.
+/// For a leader of release 0.8.0, which lets late trades through. It voids the batches that have
+/// been on their way for a second. To void them all would starve trades while books are loaded.
 void fence_late_batches(const Catalog& catalog, UnixNanos now, wire::CatalogChange& change) {
   const wire::CatalogEntry* fence = catalog.find(risk::kBookAccessKey);
-  if (fence == nullptr || std::chrono::abs(now - to_time(fence->written_ns())) >= kLeastPatience) {
+  if (fence == nullptr || std::chrono::abs(now - to_time(fence->written_ns())) >= 1s) {
     change.add_writes()->set_key(risk::kBookAccessKey);
   }
 }
@@ -117,15 +116,19 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   if ((is_coming && (is_patch || !is_as_expected)) || service_.market().is_filling())
     return Jobs::Wait{};
   if (is_patch && !present) return lost(call.id, Version::max());
-  // The change carries the trades since the last, so too many must be folded first.
-  if (books.traded_bytes(call.id) > 2 * risk::Books::kBusyBytes) return Jobs::Wait{};
+  // The change carries the trades since the last, so before format 8 many must be folded first.
+  if (format() < wire::kFormat8 && books.traded_bytes(call.id) > 2 * risk::Books::kBusyBytes) {
+    return Jobs::Wait{};
+  }
 
+  static const risk::Values kNone;
+  const risk::Values& given = body.positions ? *body.positions : kNone;
+  const risk::Values* set = is_patch ? &given : nullptr;
   if (body.shares) thing.shares = *body.shares;
-  risk::Draft draft =
-      risk::draft_revision(call.id, thing, former.get(), is_patch ? present.get() : nullptr,
-                           body.positions.value_or(risk::Values{}), books.aliases(),
-                           publisher_.newest_whole(service_.market().settings().views(0).name()),
-                           books.trades_in(call.id));
+  risk::Draft draft = risk::draft_revision(
+      call.id, thing, former.get(), is_patch ? present.get() : nullptr, given, books.aliases(),
+      publisher_.newest_whole(service_.market().settings().views(0).name()),
+      books.trades_in(call.id), format());
   const RevisionPtr wanted = draft.revision;
   // It may be a repeat, whose first try has itself spoiled the condition.
   const wire::CatalogEntry* held = catalog().held_of(call.key);
@@ -135,23 +138,21 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
         describe(call.who, *present->head, present->positions, thing), present->head->revision));
     // It is so only until the next trade.
     same.change.mutable_conditions()->Swap(draft.change.mutable_conditions());
-    fence_late_batches(catalog(), registry_.now(), same.change);
+    // Trades that are on their way must not undo it.
+    if (!is_patch || !given.empty())
+      same.change.add_writes()->set_key(risk::kRestatedPrefix + call.id);
+    order_among_trades(call, set, false, same);
     return same;
   }
   if (!is_as_expected) return changed("book", call.name);
-  if (is_overtaken_by_trades(call)) return overtaken();
   if (auto refusal = refuse_growth(books, thing.owner, former.get(), wanted->positions.size(),
                                    wanted->bytes(), present.get())) {
     return *refusal;
   }
+  if (auto refusal = refuse_shares(books, former.get(), *wanted->head)) return *refusal;
 
   // Shares that a restore holds outlast a change of positions, and end when shares are stated.
   if (held != nullptr) (*draft.change.add_writes() = *held).set_removed(body.shares.has_value());
-  if (former && thing.shares != former->thing().shares) {
-    draft.change.add_writes()->set_key(risk::kBookAccessKey);
-  } else if (former) {
-    fence_late_batches(catalog(), registry_.now(), draft.change);
-  }
   books.expect(wanted);
   const auto answer = [=, this, who = call.who](wire::CatalogEntry entry) {
     entry.MergeFrom(wanted->head->entry);
@@ -160,7 +161,9 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   };
   std::string what = fmt::format("{} book {}", former ? "changed" : "created", call.id);
   if (body.shares) what += fmt::format(", shared with [{}]", fmt::join(thing.shares, ", "));
-  return Jobs::Commit{std::move(draft.change), std::move(what), answer};
+  Jobs::Commit commit{std::move(draft.change), std::move(what), answer};
+  if (former) order_among_trades(call, set, thing.shares != former->thing().shares, commit);
+  return commit;
 }
 
 Jobs::Step RiskApi::drop_book(const Call& call) {
@@ -169,21 +172,41 @@ Jobs::Step RiskApi::drop_book(const Call& call) {
   Step step = remove(call, kHeldPrefix + call.key, head ? books.revision_of(*head) : 0);
   auto* commit = std::get_if<Jobs::Commit>(&step);
   if (!head || commit == nullptr) return step;
-  if (is_overtaken_by_trades(call)) return overtaken();
   risk::require_untraded(*head, books.trades_in(call.id), commit->change);
-  commit->change.add_writes()->set_key(risk::kBookAccessKey);
+  risk::add_write(commit->change, risk::kRestatedPrefix + call.id, nullptr);
+  order_among_trades(call, nullptr, true, *commit);
   return step;
 }
 
-/// Trades that the book's entry has taken in are left to that entry's revision.
-bool RiskApi::is_overtaken_by_trades(const Call& call) {
-  const std::optional<std::uint64_t> seen = call.preconditions.seen();
-  const risk::Trades trades = service_.books().trades_in(call.id);
-  if (!seen || trades.empty() || trades.back().revision <= *seen) return false;
-  return std::ranges::any_of(
-      catalog().starting_with(prefix_of(KeyKind::kTradeStream)), [&](const auto& stream) {
-        return stream.second.revision() > *seen && owner_in(stream.first) == call.who.name;
-      });
+void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool changes_access,
+                                 Jobs::Commit& commit) {
+  risk::Books& books = service_.books();
+  if (format() < wire::kFormat8) {
+    if (changes_access) {
+      commit.change.add_writes()->set_key(risk::kBookAccessKey);
+    } else {
+      fence_late_batches(catalog(), registry_.now(), commit.change);
+    }
+  }
+  risk::release(call.id, call.key, catalog(), commit.change);
+  std::optional<risk::Traded> own;
+  if (set != nullptr) own.emplace().add(risk::pack(risk::by_symbol(*set, books.aliases())));
+  // Trades that the book's entry has taken in are left to that entry's revision.
+  commit.undoes = [&books, id = call.id, own = std::move(own)](std::uint64_t revision) {
+    return std::ranges::any_of(books.trades_after(id, revision), [&](const risk::Trade& trade) {
+      return !own || own->has_any_of(*trade.positions);
+    });
+  };
+  commit.hold = [this, &books, call](std::uint64_t revision) {
+    wire::CatalogChange change;
+    const risk::HeadPtr head = books.head_of(call.id);
+    const bool is_traded = head && (!books.trades_after(call.id, revision).empty() ||
+                                    (head->book.through() != 0 && head->revision > revision));
+    if (is_traded && call.preconditions.hold(books.revision_of(*head))) {
+      risk::hold(call.id, call.key, catalog(), registry_.now(), change);
+    }
+    return change;
+  };
 }
 
 void RiskApi::gather(const Asker& asker, Version version,

@@ -5,6 +5,7 @@
 #include <string>
 #include <utility>
 
+#include "catalog/active_format.hpp"
 #include "history/history.hpp"
 #include "http/jobs.hpp"
 #include "http/routes.hpp"
@@ -44,6 +45,7 @@ class RiskApi {
     jobs_.change(asker, call, when_ready(std::move(attempt)));
   }
   const Catalog& catalog() { return service_.catalog().copy(); }
+  std::uint32_t format() { return active_format(catalog()); }
   /// Removes the call's entry, and another that goes with it. `revision` is the thing's, if that is
   /// not its entry's.
   Step remove(const Call& call, const std::string& other, std::uint64_t revision = 0);
@@ -56,8 +58,10 @@ class RiskApi {
   Step get_revision(const Call& call);
   Step change_book(const Call& call, const risk::BookBody& body, bool is_patch);
   Step drop_book(const Call& call);
-  /// Whether the caller may have traded in the book since the call's Seen-Revision.
-  bool is_overtaken_by_trades(const Call& call);
+  /// Keeps trades from starving the commit, and it from undoing later ones. `set` are the positions
+  /// that it sets, or null if it sets all.
+  void order_among_trades(const Call& call, const risk::Values* set, bool changes_access,
+                          Jobs::Commit& commit);
   boost::json::object describe(const users::Caller& who, const risk::BookHead& head,
                                const risk::Positions& positions, const users::Thing& thing);
   /// Calls `then` with the revisions that applied at `version`, of the books that existed then and
@@ -68,8 +72,13 @@ class RiskApi {
 
   void handle_trades(const Request& request, const Asker& asker);
   Step trade(const Call& call, const risk::TradesBody& body);
-  /// Returns what to do instead, unless the book has room for these positions.
-  std::optional<Step> make_sure_of_room(const risk::HeadPtr& head, const wire::Positions& given);
+  /// Makes the trades in one book ready to be stored, or else returns what to do instead.
+  std::optional<Step> prepare(const Call& call, const risk::HeadPtr& head,
+                              wire::Trades::OfBook& trades);
+  /// The same, for the book's limits. It gives the trades their `room`.
+  std::optional<Step> make_sure_of_room(const risk::HeadPtr& head, wire::Trades::OfBook& trades);
+  /// Whether they would undo anything later than that revision.
+  bool undoes(const wire::Trades::OfBook& trades, std::uint64_t revision);
 
   struct GainRequest;
   Step answer_gains(const std::shared_ptr<GainRequest>& request, const history::Reply& reply);
@@ -97,6 +106,9 @@ class RiskApi {
   history::History& history_;
   risk::Service service_;
   risk::Inbox::Memo inbox_memo_;
+  /// What the batches of that pool of `jobs_` set.
+  risk::TradedBooks pooled_;
+  std::uint64_t pool_number_ = 0;
   Jobs jobs_;
 };
 

@@ -11,19 +11,19 @@
 namespace comove::risk {
 namespace {
 
-/// A stored name may have become an alias since.
-void add_missing(const Positions& positions, const Aliases& aliases, Values& values) {
-  Values stored;
-  for (const Position& position : positions) {
-    stored[std::string{aliases.symbol_of(position.symbol)}] += position.value;
-  }
-  values.merge(stored);
+Values values_of(const Positions& positions) {
+  Values values;
+  for (const Position& position : positions) values.emplace(position.symbol, position.value);
+  return values;
 }
 
-void append(const wire::Positions& packed, const Aliases& aliases, Positions& positions) {
-  for_each_position(packed, [&](std::string_view symbol, double value) {
+/// The order of a Revision's positions.
+constexpr auto kPlace = [](const Position& it) { return std::tie(it.key, it.symbol); };
+
+auto appender_to(Positions& positions, const Aliases& aliases) {
+  return [&positions, &aliases](std::string_view symbol, double value) {
     positions.push_back({aliases.key_of(symbol), value, symbol});
-  });
+  };
 }
 
 std::uint64_t hash_of(std::string_view id, std::string_view attachment) {
@@ -37,15 +37,31 @@ std::string mention_of(std::string_view id) {
   return named.SerializeAsString();
 }
 
-/// What has changed since the head's attachment, once the trades are made.
-Values changes_after(const BookHead& head, Trades trades, const Aliases& aliases) {
+/// What has changed since the head's attachment, once the trades and then `own` are made.
+wire::Positions changes_after(const BookHead& head, Trades trades, const wire::Positions& own,
+                              const Aliases& aliases, std::uint32_t format) {
   Values values;
   const auto set = [&](std::string_view name, double value) {
-    values.insert_or_assign(std::string{aliases.symbol_of(name)}, value);
+    values.insert_or_assign(std::string{name}, value);
   };
-  for_each_position(head.book.changes(), set);
-  for (const Trade& trade : trades) for_each_position(*trade.positions, set);
-  return values;
+  for_each_spelling(head.book.changes(), aliases, set);
+  for (const Trade& trade : trades) for_each_spelling(*trade.positions, aliases, set);
+  for_each_spelling(own, aliases, set);
+  if (format < wire::kFormat8) {
+    // There a symbol itself ends its aliases.
+    std::erase_if(values, [&](const auto& each) {
+      const std::string_view symbol = aliases.symbol_of(each.first);
+      return each.second == 0 && symbol != each.first && values.contains(symbol);
+    });
+  }
+  wire::Positions changes = pack(values);
+  changes.set_is_by_spelling(format >= wire::kFormat8);
+  return changes;
+}
+
+bool fit_an_entry(const wire::Positions& changes) {
+  return std::cmp_less_equal(changes.values_size(), kMostChanges) &&
+         changes.ByteSizeLong() <= kMostChangedBytes;
 }
 
 /// Gives the book these positions as a new attachment, which it returns.
@@ -107,8 +123,30 @@ wire::Positions pack(const Values& values) {
   return packed;
 }
 
+void spell_out(wire::Positions& trades, const Positions& held) {
+  Values ended;
+  for_each_position(trades, [&](std::string_view symbol, double /*value*/) {
+    for (const auto& it : std::ranges::equal_range(held, symbol_key(symbol), {}, &Position::key)) {
+      if (it.symbol != symbol) ended.emplace(it.symbol, 0);
+    }
+  });
+  for (const auto& [spelling, value] : ended) {
+    trades.mutable_symbols()->append(spelling).push_back('\n');
+    trades.add_values(value);
+  }
+  trades.set_is_by_spelling(true);
+}
+
 void Aliases::add(std::string_view alias, std::string_view symbol) {
-  symbols_[symbol_key(alias)] = symbol;
+  std::string& meant = symbols_[symbol_key(alias)];
+  if (!meant.empty()) std::erase(aliases_[symbol_key(meant)], alias);
+  meant = symbol;
+  if (alias != symbol) aliases_[symbol_key(symbol)].emplace_back(alias);
+}
+
+std::span<const std::string> Aliases::of(std::string_view symbol) const {
+  const auto found = aliases_.empty() ? aliases_.end() : aliases_.find(symbol_key(symbol));
+  return found != aliases_.end() ? found->second : std::span<const std::string>{};
 }
 
 std::string_view Aliases::symbol_of(std::string_view name) const {
@@ -153,28 +191,29 @@ Revision::Revision(HeadPtr of, const wire::Positions& base, const Aliases& alias
   Positions stored;
   Positions changes;
   stored.reserve(base.values_size());
-  append(base, aliases, stored);
-  std::ranges::sort(stored, {}, [](const Position& it) { return std::tie(it.key, it.symbol); });
-  append(head->book.changes(), aliases, changes);
+  for_each_position(base, appender_to(stored, aliases));
+  std::ranges::sort(stored, {}, kPlace);
+  for_each_spelling(head->book.changes(), aliases, appender_to(changes, aliases));
   set(stored, std::move(changes));
 }
 
 Revision::Revision(HeadPtr of, const Revision& before, Trades trades, const Aliases& aliases)
     : head(std::move(of)) {
   Positions changes;
-  for (const Trade& trade : trades) append(*trade.positions, aliases, changes);
+  for (const Trade& trade : trades) {
+    for_each_spelling(*trade.positions, aliases, appender_to(changes, aliases));
+  }
   set(before.positions, std::move(changes));
 }
 
 void Revision::set(const Positions& before, Positions changes) {
-  std::ranges::stable_sort(changes, {}, &Position::key);
+  std::ranges::stable_sort(changes, {}, kPlace);
   positions.reserve(before.size() + changes.size());
   auto old = before.begin();
   for (auto change = changes.begin(); change != changes.end(); ++change) {
-    if (change + 1 != changes.end() && change[1].key == change->key) continue;
-    for (; old != before.end() && old->key <= change->key; ++old) {
-      if (old->key != change->key) positions.push_back(*old);
-    }
+    if (change + 1 != changes.end() && kPlace(change[1]) == kPlace(*change)) continue;
+    for (; old != before.end() && kPlace(*old) < kPlace(*change); ++old) positions.push_back(*old);
+    if (old != before.end() && kPlace(*old) == kPlace(*change)) ++old;
     if (change->value != 0) positions.push_back(*change);
   }
   positions.insert(positions.end(), old, before.end());
@@ -199,7 +238,7 @@ void require_untraded(const BookHead& head, Trades trades, wire::CatalogChange& 
 
 Draft draft_revision(std::string_view id, const users::Thing& thing, const BookHead* former,
                      const Revision* kept, const Values& given, const Aliases& aliases,
-                     Version shown, Trades trades) {
+                     Version shown, Trades trades, std::uint32_t format) {
   Values values = by_symbol(given, aliases);
   Draft draft;
   wire::CatalogEntry entry;
@@ -217,16 +256,19 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
   if (former != nullptr) require_untraded(*former, trades, draft.change);
 
   std::shared_ptr<Revision> revision;
+  wire::Positions changes;
   if (kept != nullptr) {
-    const Trade own{.positions = std::make_shared<const wire::Positions>(pack(values))};
-    revision = std::make_shared<Revision>(nullptr, *kept, Trades{&own, 1}, aliases);
-    values.merge(changes_after(*former, trades, aliases));
+    const auto own = std::make_shared<wire::Positions>(pack(values));
+    if (format >= wire::kFormat8) spell_out(*own, kept->positions);
+    const Trade trade{.positions = own};
+    revision = std::make_shared<Revision>(nullptr, *kept, Trades{&trade, 1}, aliases);
+    changes = changes_after(*former, trades, *own, aliases, format);
   }
-  if (kept != nullptr && values.size() <= kMostChanges) {
+  if (kept != nullptr && fit_an_entry(changes)) {
     book.set_base(former->book.base());
-    *book.mutable_changes() = pack(values);
+    *book.mutable_changes() = std::move(changes);
   } else {
-    if (kept != nullptr) add_missing(kept->positions, aliases, values);
+    if (kept != nullptr) values = values_of(revision->positions);
     revision = std::make_shared<Revision>(std::make_shared<BookHead>(wire::CatalogEntry{}),
                                           attach(id, std::move(values), book, entry), aliases);
   }
@@ -240,23 +282,22 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
 }
 
 wire::CatalogChange fold(const BookHead& head, Trades trades, const Revision* after,
-                         const Aliases& aliases) {
+                         const Aliases& aliases, std::uint32_t format) {
   wire::CatalogChange change;
   wire::CatalogEntry entry;
   entry.set_key(head.entry.key());
   wire::Book book = head.book;
   succeed(&head, trades, entry.key(), book, change);
-  const Values changes = changes_after(head, trades, aliases);
-  if (changes.size() <= kMostChanges || after == nullptr) {
-    *book.mutable_changes() = pack(changes);
-  } else {
-    Values values;
-    add_missing(after->positions, aliases, values);
-    attach(head.id(), std::move(values), book, entry);
+  *book.mutable_changes() = changes_after(head, trades, {}, aliases, format);
+  book.set_size(after != nullptr
+                    ? after->positions.size()
+                    : std::max<std::size_t>(book.size(), book.changes().values_size()));
+  if (after != nullptr && !fit_an_entry(book.changes())) {
+    attach(head.id(), values_of(after->positions), book, entry);
   }
-  book.set_size(after != nullptr ? after->positions.size()
-                                 : std::max<std::size_t>(book.size(), changes.size()));
   entry.set_value(book.SerializeAsString());
+  invariant(after == nullptr || Catalog::charge_of(entry) <= Catalog::charge_of(head.entry),
+            "a fold takes only the room that its book has");
   *change.add_writes() = std::move(entry);
   return change;
 }

@@ -16,10 +16,12 @@
 #include "catalog/trades.hpp"
 #include "exposure/return_history.hpp"
 #include "users/rights.hpp"
+#include "wire/format.hpp"
 
 namespace comove::risk {
 
-/// Written as any book is dropped or shared otherwise, so that a batch needs no condition on each.
+/// Before format 8 a leader may let late trades through. So batches then depend on this entry,
+/// which is written as any book is dropped or shared otherwise.
 inline const std::string kBookAccessKey = prefix_of(KeyKind::kFence) + "book-access";
 
 /// Other names for instruments.
@@ -29,10 +31,18 @@ class Aliases {
   /// The instrument that a user means by this name, and its symbol_key().
   std::string_view symbol_of(std::string_view name) const;
   std::uint64_t key_of(std::string_view name) const;
+  /// The aliases of that symbol.
+  std::span<const std::string> of(std::string_view symbol) const;
+  /// Whether another name means the same instrument.
+  bool has_synonym(std::string_view name) const {
+    return symbol_of(name) != name || !of(name).empty();
+  }
 
  private:
   /// By the alias's key.
   absl::flat_hash_map<std::uint64_t, std::string> symbols_;
+  /// By the symbol's key.
+  absl::flat_hash_map<std::uint64_t, std::vector<std::string>> aliases_;
 };
 
 /// By symbol. 0 stands for no position.
@@ -41,6 +51,23 @@ using Values = std::map<std::string, double, std::less<>>;
 /// Under the instruments' own symbols. Throws Error if two of the names mean one instrument.
 Values by_symbol(const Values& given, const Aliases& aliases);
 wire::Positions pack(const Values& values);
+
+/// Calls `visit(spelling, value)` for all that these trades or changes set. The last call counts.
+///
+/// A book keeps a position for each spelling, and those of one instrument add up. So no position
+/// changes because an alias does. Whoever sets an instrument ends its other spellings.
+void for_each_spelling(const wire::Positions& positions, const Aliases& aliases,
+                       const auto& visit) {
+  if (!positions.is_by_spelling()) {
+    for_each_position(positions, [&](std::string_view symbol, double /*value*/) {
+      for (const std::string& alias : aliases.of(symbol)) visit(alias, 0.0);
+    });
+  }
+  for_each_position(positions, visit);
+}
+
+/// Has trades under the instruments' own symbols say which other spellings of `held` they end.
+void spell_out(wire::Positions& trades, const Positions& held);
 
 /// What the catalog has, or had, of one revision.
 struct BookHead {
@@ -120,12 +147,12 @@ void require_untraded(const BookHead& head, Trades trades, wire::CatalogChange& 
 /// by_symbol() does.
 Draft draft_revision(std::string_view id, const users::Thing& thing, const BookHead* former,
                      const Revision* kept, const Values& given, const Aliases& aliases,
-                     Version shown = {}, Trades trades = {});
+                     Version shown = {}, Trades trades = {}, std::uint32_t format = wire::kFormat8);
 
 /// The change by which a book's entry takes in its next trades. `after` is the book after them, or
 /// null if its positions are lost. Later trades do not void it.
 wire::CatalogChange fold(const BookHead& head, Trades trades, const Revision* after,
-                         const Aliases& aliases);
+                         const Aliases& aliases, std::uint32_t format);
 
 /// The revision to look at next for the one that applied at `version`. Null if it is `head` itself.
 const wire::Book::Earlier* step_back(const BookHead& head, Version version);

@@ -125,7 +125,9 @@ void Books::keep_former(Book& book, const HeadPtr& next) {
 
 void Books::tally(const BookHead& head, bool is_added) {
   Count& own = owners_[head.book.owner()];
+  const std::size_t charge = Catalog::charge_of(head.entry);
   for (Count* each : {&all_, &own}) {
+    each->charge = is_added ? each->charge + charge : each->charge - charge;
     each->books = is_added ? each->books + 1 : each->books - 1;
     each->positions =
         is_added ? each->positions + head.book.size() : each->positions - head.book.size();
@@ -180,6 +182,11 @@ Books::Stretch Books::present(const Book& book) {
 Trades Books::trades_in(std::string_view id) const {
   const Book* book = book_named(id);
   return book != nullptr ? present(*book).trades : Trades{};
+}
+
+Trades Books::trades_after(std::string_view id, std::uint64_t revision) const {
+  const Trades trades = trades_in(id);
+  return {std::ranges::upper_bound(trades, revision, {}, &Trade::revision), trades.end()};
 }
 
 std::size_t Books::traded_bytes(std::string_view id) const {

@@ -54,6 +54,8 @@ class Books {
   struct Count {
     std::size_t books = 0;
     std::size_t positions = 0;
+    /// As Catalog::charge_of().
+    std::size_t charge = 0;
   };
 
   /// An entry of the catalog that holds trades.
@@ -88,7 +90,9 @@ class Books {
 
   /// Those that the present entry has not taken in. They are valid until the catalog changes.
   Trades trades_in(std::string_view id) const;
-  /// Of those, as bytes_of().
+  /// Those of them that are later than that revision.
+  Trades trades_after(std::string_view id, std::uint64_t revision) const;
+  /// Of all trades_in(), as bytes_of().
   std::size_t traded_bytes(std::string_view id) const;
   /// The ids of the books for which that may be over kBusyBytes.
   const std::set<std::string>& busy() const { return busy_; }

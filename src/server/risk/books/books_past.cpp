@@ -38,6 +38,47 @@ void add_difference(const Positions& from, const Positions& to, Version after,
   }
 }
 
+bool may_leave_other_spellings(Trades trades, const Aliases& aliases) {
+  bool may = false;
+  for (const Trade& trade : trades) {
+    for_each_position(*trade.positions, [&](std::string_view name, double /*value*/) {
+      may |= trade.positions->is_by_spelling() ? aliases.has_synonym(name)
+                                               : aliases.symbol_of(name) != name;
+    });
+  }
+  return may;
+}
+
+/// Adds what each trade makes of its instruments. `before` is the book before the first. It is null
+/// if no other spelling of them can be left.
+void add_trades(Trades trades, const Revision* before, const Aliases& aliases,
+                std::vector<Books::Change>& changes) {
+  std::map<std::uint64_t, std::map<std::string_view, double>> spellings;
+  const auto set = [&](std::string_view name, double value) {
+    if (!aliases.has_synonym(name)) return;
+    const auto [own, is_new] = spellings.try_emplace(aliases.key_of(name));
+    if (is_new) {
+      const Positions& held = before->positions;
+      for (const Position& it : std::ranges::equal_range(held, own->first, {}, &Position::key)) {
+        own->second[it.symbol] = it.value;
+      }
+    }
+    own->second[name] = value;
+  };
+  for (const Trade& trade : trades) {
+    if (before != nullptr) for_each_spelling(*trade.positions, aliases, set);
+    for_each_position(*trade.positions, [&](std::string_view name, double value) {
+      const std::uint64_t key = aliases.key_of(name);
+      if (const auto own = spellings.find(key); own != spellings.end()) {
+        value = 0;
+        for (const auto& [spelling, part] : own->second) value += part;
+      }
+      changes.push_back(
+          {to_version(trade.sealed), key, std::string{aliases.symbol_of(name)}, value});
+    });
+  }
+}
+
 }  // namespace
 
 Books::Book* Books::book_of(const BookHead& head) {
@@ -149,12 +190,15 @@ Books::Changes Books::changes(const HeadPtr& head, Version from, Version to,
                      found.changes);
     }
     const Trades trades = counting_at(stretch->trades, to);
-    for (const Trade& trade : trades.subspan(counting_at(trades, from).size())) {
-      for_each_position(*trade.positions, [&](std::string_view symbol, double value) {
-        found.changes.push_back(
-            {to_version(trade.sealed), aliases_.key_of(symbol), std::string{symbol}, value});
-      });
+    const Trades earlier = counting_at(trades, from);
+    const Trades later = trades.subspan(earlier.size());
+    Found before;
+    if (may_leave_other_spellings(later, aliases_)) {
+      before = build(*book, stretch->head, earlier);
+      found.is_coming |= before.is_coming;
+      found.is_lost |= !before.revision && !before.is_coming;
     }
+    add_trades(later, before.revision.get(), aliases_, found.changes);
   }
   return found;
 }

@@ -1,6 +1,9 @@
 #pragma once
 
 #include <cstddef>
+#include <map>
+#include <string>
+#include <vector>
 
 #include "client/catalog_client.hpp"
 #include "risk/books/books.hpp"
@@ -19,17 +22,32 @@ class Folder {
   static constexpr Duration kKeptTime = 1min;
 
   /// The references outlive this. It folds the books of the shards that fall to its publisher, and
-  /// removes batches if those include 0.
+  /// removes batches and streams if those include 0.
   Folder(Env& env, CatalogClient& catalog, Books& books, const Checkers& checkers);
 
  private:
-  void work();
-  /// Adds the book's fold to the change, unless its positions are being read.
-  void add_fold(const HeadPtr& head, wire::CatalogChange& change);
+  /// A book that was in a change which did not fit. It is folded alone, ever more rarely.
+  struct Misfit {
+    Instant due_at;
+    Duration pause{};
+  };
 
+  void work();
+  void fold_a_misfit();
+  /// The books that are to be folded. It has the change remove the batches that need none.
+  std::vector<HeadPtr> find_due(wire::CatalogChange& change, bool& has_more);
+  /// Adds the book's fold to the change, unless its positions are being read. Says whether it has.
+  bool add_fold(const HeadPtr& head, wire::CatalogChange& change);
+  void commit(wire::CatalogChange change, std::vector<std::string> ids, bool has_more);
+
+  Env& env_;
   CatalogClient& catalog_;
   Books& books_;
   const Checkers& checkers_;
+  /// By id.
+  std::map<std::string, Misfit, std::less<>> misfits_;
+  std::uint32_t format_ = 0;
+  bool was_void_ = false;
   Handle committing_;
   Handle timer_;
 };

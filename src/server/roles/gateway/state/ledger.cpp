@@ -76,7 +76,7 @@ std::string Ledger::checkpoint() const {
 }
 
 bool Ledger::fits_checkpoint() const {
-  return open_bytes() + results_.bytes() + lines_.shelf().bytes() + catalog_.bytes() <=
+  return open_bytes() + results_.bytes() + lines_.shelf().bytes() + catalog_.bytes() * weight_ <=
          budget::kBacklogBytes + budget::kCursorsBytes + budget::kCatalogBytes;
 }
 
