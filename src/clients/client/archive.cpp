@@ -260,8 +260,8 @@ Handle Archive::catalog_entries(const std::vector<std::pair<std::uint64_t, std::
   return start_changes(std::move(query), std::move(each), std::move(done));
 }
 
-Handle Archive::carried_attachments(std::string_view asker, Each<wire::Record> each, Done done) {
-  return start_changes(make_query(wire::Query::ATTACHMENTS, {}, {}, asker), std::move(each),
+Handle Archive::carried_attachments(std::string_view gateway, Each<wire::Record> each, Done done) {
+  return start_changes(make_query(wire::Query::ATTACHMENTS, {}, {}, gateway), std::move(each),
                        std::move(done));
 }
 

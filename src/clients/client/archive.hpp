@@ -124,9 +124,9 @@ class Archive {
       const std::vector<std::pair<std::uint64_t, std::string>>& places, Each<wire::Record> each,
       Done done);
 
-  /// For the gateway `asker`: the attachments that another keeps beside its log, without their
-  /// bytes.
-  [[nodiscard]] Handle carried_attachments(std::string_view asker, Each<wire::Record> each,
+  /// For a node: what that gateway keeps beside its log, without the bytes. No record comes if it
+  /// does not answer.
+  [[nodiscard]] Handle carried_attachments(std::string_view gateway, Each<wire::Record> each,
                                            Done done);
 
  private:

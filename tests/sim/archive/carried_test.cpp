@@ -60,8 +60,15 @@ struct Booked : Archived {
     }
   }
 
-  log::Status log_of(const char* name) {
-    return rig.gateways.at(name).lock()->gateway.replica().status();
+  log::Status log_of(std::string_view name) {
+    return rig.gateways.at(std::string(name)).lock()->gateway.replica().status();
+  }
+
+  /// It then has the only copy of its oldest steps, and of the books at those.
+  bool keeps_most(std::string_view victim) {
+    return std::ranges::all_of(kGateways, [&](const char* name) {
+      return name == victim || log_of(name).first_marked > log_of(victim).first_marked;
+    });
   }
 
   /// Runs until every gateway has deleted all that it has now.
@@ -98,7 +105,8 @@ struct Booked : Archived {
   }
 
   std::vector<std::string> carried_by(const char* name) {
-    sim::Disk copy(rig.world.random());
+    Random random(1);
+    sim::Disk copy(random);
     copy.restore(machine(name).sim_disk().durable_image());
     AttachmentFiles files({copy, rig.cluster.log_id()});
     std::vector<std::string> found;
@@ -291,7 +299,7 @@ TEST_P(CarryingAmidFaults, KeepsEveryBookForAsLongAsItsSteps) {
         it.refill(victim);
         break;
       case 1:
-        it.damage(victim, false);
+        if (!it.keeps_most(victim)) it.damage(victim, false);
         break;
       case 2:
         machine.lose_power();

@@ -22,12 +22,10 @@ void put(const wire::CatalogChange& change, wire::Page& page) {
   page.add_records(record.SerializeAsString());
 }
 
-/// The asker takes a late page only if no gateway has a better one.
-Handle list(const wire::Query& query, bool is_asker, AttachmentCarrier& carrier,
-            const Reply& reply) {
+Handle list(const wire::Query& query, AttachmentCarrier& carrier, const Reply& reply) {
   const auto places = std::make_shared<std::vector<AttachmentPlace>>();
-  const auto read = [places, is_asker, from = query.from()](AttachmentFiles& files) {
-    if (!is_asker) *places = files.list(from, kListedInAPage);
+  const auto read = [places, from = query.from()](AttachmentFiles& files) {
+    *places = files.list(from, kListedInAPage);
   };
   return carrier.use_files(read, [places, reply](const std::string& error) {
     wire::CatalogChange change;
@@ -39,7 +37,6 @@ Handle list(const wire::Query& query, bool is_asker, AttachmentCarrier& carrier,
     wire::Page page;
     page.set_error(error);
     put(change, page);
-    if (places->empty() && error.empty()) page.set_starts_late_at(1);
     if (places->size() >= kListedInAPage) page.set_next(places->back().first + 1);
     reply(page);
   });
@@ -156,7 +153,12 @@ Handle answer_with_carried(const wire::Query& query, std::string_view gateway,
                            AttachmentCarrier& carrier, const Reply& reply) {
   // Only a node may ask for keys, since they may be private.
   if (query.with_private() && query.kind() == wire::Query::ATTACHMENTS) {
-    return list(query, query.view() == gateway || log.status().gated, carrier, reply);
+    if (query.view() == gateway && !log.status().gated) return list(query, carrier, reply);
+    // The asker takes a late page only if no gateway has a better one.
+    wire::Page none;
+    none.set_starts_late_at(1);
+    reply(none);
+    return nullptr;
   }
   if (!query.with_private() || query.kind() != wire::Query::CATALOG_CHANGES ||
       query.keys().empty()) {

@@ -97,7 +97,7 @@ void AttachmentCarrier::take(log::Index next, const log::ReadResult& read) {
       return retry(next, read.error);
     }
     // A repair could take until the disk is full. The others carry their own copies.
-    has_listed_ = false;
+    list_again();
     return carry(read.damage_ends);
   }
   AttachmentBytes found;
@@ -134,7 +134,14 @@ void AttachmentCarrier::retry(log::Index next, const std::string& error) {
 
 void AttachmentCarrier::restart() {
   upkeep_.reset();
-  has_listed_ = has_checked_ = false;
+  has_checked_ = false;
+  list_again();
+}
+
+void AttachmentCarrier::list_again() {
+  listers_.clear();
+  next_seat_ = 0;
+  check_at_ = {};
 }
 
 bool AttachmentCarrier::is_copying() const {
@@ -144,28 +151,34 @@ bool AttachmentCarrier::is_copying() const {
 void AttachmentCarrier::poll() {
   if (upkeep_) return;
   if (!fetched_.empty()) return store_fetched();
-  if (!has_listed_) return ask_for_list();
-  if (env_.now() >= check_at_) check_files();
+  if (env_.now() < check_at_) return;
+  // Gateways delete at different times, and only one whose log starts like this one's has its past.
+  const auto& seats = log_.roster().seats();
+  while (next_seat_ < seats.size()) {
+    const std::string& gateway = seats[next_seat_++].name();
+    if (gateway == name_ || listers_.contains(gateway)) continue;
+    if (may_lack_any()) return ask_for_list(gateway);
+    listers_.insert(gateway);
+  }
+  next_seat_ = 0;
+  check_files();
 }
 
-void AttachmentCarrier::ask_for_list() {
-  const auto done = [this](const std::optional<Error>& error) {
-    upkeep_.reset();
-    has_listed_ = !error;
-    check_at_ = {};
-  };
-  if (committed_.format() < wire::kFormat8 || committed_.catalog().attached().empty() ||
-      log_.status().whole || first_revision() == 0) {
-    return done({});
-  }
-  const auto take = [this](const wire::Record& record) {
+bool AttachmentCarrier::may_lack_any() const {
+  return committed_.format() >= wire::kFormat8 && !committed_.catalog().attached().empty() &&
+         !log_.status().whole && first_revision() != 0;
+}
+
+void AttachmentCarrier::ask_for_list(const std::string& gateway) {
+  const auto take = [this, gateway](const wire::Record& record) {
+    listers_.insert(gateway);
     const wire::CatalogChange change = change_in(record);
     for (const wire::CatalogEntry& write : change.writes()) {
       listed_.emplace(write.attached_in(), write.key());
     }
   };
   if (!lister_) lister_.emplace(env_, cluster_, name_);
-  upkeep_ = lister_->carried_attachments(name_, take, done);
+  upkeep_ = lister_->carried_attachments(gateway, take, [this](const auto&) { upkeep_.reset(); });
 }
 
 void AttachmentCarrier::check_files() {
@@ -178,7 +191,7 @@ void AttachmentCarrier::check_files() {
   }
   struct Findings {
     std::set<AttachmentPlace> lacking;
-    bool has_damage = false;
+    std::optional<std::vector<AttachmentPlace>> damage;
   };
   const auto found = std::make_shared<Findings>(Findings{listed_});
   const auto check = [found, present = committed_.catalog().attached(), first = first_revision(),
@@ -187,14 +200,16 @@ void AttachmentCarrier::check_files() {
     files.keep_needed(present, std::max(first, carried));
     found->lacking.insert(present.begin(), present.lower_bound(AttachmentPlace{first, {}}));
     std::erase_if(found->lacking, [&](const auto& place) { return files.has(place); });
-    found->has_damage = files.take_damage();
+    found->damage = files.take_damage();
   };
   upkeep_ = use_files(check, [this, found](const std::string& error) {
     upkeep_.reset();
     if (!error.empty()) return spdlog::warn("log: cannot check the attachments' files: {}", error);
     has_checked_ = true;
-    has_listed_ &= !found->has_damage;
     fetch(std::move(found->lacking));
+    if (!found->damage) return;
+    listed_.insert(found->damage->begin(), found->damage->end());
+    list_again();
   });
 }
 

@@ -60,7 +60,9 @@ class AttachmentCarrier {
   void carry(log::Index next);
   void take(log::Index next, const log::ReadResult& read);
   void retry(log::Index next, const std::string& error);
-  void ask_for_list();
+  void list_again();
+  bool may_lack_any() const;
+  void ask_for_list(const std::string& gateway);
   void check_files();
   void fetch(std::set<AttachmentPlace> lacking);
   void store_fetched();
@@ -77,12 +79,15 @@ class AttachmentCarrier {
   std::optional<Instant> damaged_since_;
 
   bool has_files_;
-  /// Since the start, or since it may have missed some: it has asked another gateway what that has
-  /// carried, and it has then looked what it lacks.
-  bool has_listed_ = false;
+  /// The gateways that have said what they have carried, since this one may last have missed some.
+  /// The others are asked in turn before each check.
+  std::set<std::string> listers_;
+  int next_seat_ = 0;
+  /// It has looked what it lacks, since the ledger was last replaced.
   bool has_checked_ = false;
   Instant check_at_{};
-  /// Those of that list which have yet to be fetched. Most are earlier ones than the catalog's.
+  /// Those of their lists, and the damaged ones, which have yet to be fetched. Most are earlier
+  /// ones than the catalog's.
   std::set<AttachmentPlace> listed_;
   std::set<AttachmentPlace> lacking_;
   /// No gateway had these when they were last asked for.

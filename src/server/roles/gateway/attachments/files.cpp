@@ -95,9 +95,15 @@ AttachmentFiles::Spots::iterator AttachmentFiles::forget(Spots::iterator spot) {
 }
 
 void AttachmentFiles::note_damage(std::uint64_t number) {
+  if (!damage_) damage_.emplace();
   if (std::exchange(files_.at(number).is_damaged, true)) return;
-  has_new_damage_ = true;
   spdlog::warn("log: {} is damaged", name_of(number));
+}
+
+AttachmentFiles::Spots::iterator AttachmentFiles::lose(Spots::iterator spot) {
+  note_damage(spot->second.file);
+  damage_->push_back(spot->first);
+  return forget(spot);
 }
 
 std::vector<AttachmentPlace> AttachmentFiles::list(std::uint64_t from, std::size_t most) const {
@@ -120,8 +126,7 @@ std::optional<std::string> AttachmentFiles::read(const AttachmentPlace& place) {
       AttachmentPlace{entry.key(), entry.stream()} == place) {
     return std::move(*entry.mutable_payload());
   }
-  note_damage(spot.file);
-  forget(found);
+  lose(found);
   return {};
 }
 
@@ -209,8 +214,7 @@ void AttachmentFiles::scrub() {
   const Spots sound = scan(scrubbed_);
   for (auto spot = spots_.begin(); spot != spots_.end();) {
     const bool is_lost = spot->second.file == scrubbed_ && !sound.contains(spot->first);
-    if (is_lost) note_damage(scrubbed_);
-    spot = is_lost ? forget(spot) : std::next(spot);
+    spot = is_lost ? lose(spot) : std::next(spot);
   }
 }
 

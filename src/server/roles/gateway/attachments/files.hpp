@@ -42,8 +42,8 @@ class AttachmentFiles {
 
   /// Reads the next file from the medium again.
   void scrub();
-  /// Whether damage has been found since the last call.
-  bool take_damage() { return std::exchange(has_new_damage_, false); }
+  /// If damage has been found since the last call, those that it is known to have hit.
+  std::optional<std::vector<AttachmentPlace>> take_damage() { return std::exchange(damage_, {}); }
 
  private:
   struct Spot {
@@ -64,6 +64,7 @@ class AttachmentFiles {
   void note(const AttachmentPlace& place, const Spot& spot);
   Spots::iterator forget(Spots::iterator spot);
   void note_damage(std::uint64_t number);
+  Spots::iterator lose(Spots::iterator spot);
   /// Writes one file with these and with what is used of `old`, which it then removes.
   void write(AttachmentBytes attachments, std::optional<std::uint64_t> old);
 
@@ -72,7 +73,7 @@ class AttachmentFiles {
   Spots spots_;
   std::uint64_t last_number_ = 0;
   std::uint64_t scrubbed_ = 0;
-  bool has_new_damage_ = false;
+  std::optional<std::vector<AttachmentPlace>> damage_;
 };
 
 }  // namespace comove
