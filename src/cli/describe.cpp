@@ -1,13 +1,13 @@
 #include <absl/hash/hash.h>
 #include <fmt/format.h>
 
-#include <fstream>
 #include <memory>
 
 #include "base/csv.hpp"
 #include "base/error.hpp"
 #include "cli/commands.hpp"
 #include "cli/read_flags.hpp"
+#include "files/output_file.hpp"
 #include "files/read/price_text.hpp"
 #include "wire/settings.hpp"
 
@@ -77,6 +77,8 @@ void require_same_quotes(const Options& options, const Reading& proven, std::str
 }
 
 void describe(Options& options) {
+  for (const auto& input : {options.file, options.read.splits})
+    refuse_to_replace(input, options.out);
   wire::Settings settings = wire::default_settings();
   settings.set_step_s(options.step_s);
   settings.set_max_gap(wire::default_max_gap(options.step_s));
@@ -91,8 +93,9 @@ void describe(Options& options) {
   fmt::print(stderr, "{}the first quotes, with their bids and asks:\n{}", to_string(reading.report),
              reading.first_quotes);
   if (options.out.empty()) return fmt::print("{}", text);
-  if (!(std::ofstream{options.out} << text << std::flush))
-    throw Error("{}: cannot be written", options.out);
+  OutputFile file{options.out};
+  file.write(text);
+  file.publish();
 }
 
 }  // namespace

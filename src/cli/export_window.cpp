@@ -5,6 +5,7 @@
 #include "cli/past_flags.hpp"
 #include "cli/table_output.hpp"
 #include "cli/version_flag.hpp"
+#include "files/output_file.hpp"
 #include "replay/export.hpp"
 
 namespace comove::cli {
@@ -27,6 +28,7 @@ CLI::App& add_kind(CLI::App& parent, const std::string& name, const std::string&
   options->past.add_to(command);
   options->past.add_list_to(command);
   command.callback([options, write] {
+    for (const std::string& input : options->past.files()) refuse_to_replace(input, options->out);
     const Version version = to_version(options->version);
     options->past.read(version, version, LogReturns::kStored, [&](const WindowPtr& window) {
       print_table(options->out, [&] { write(window); });

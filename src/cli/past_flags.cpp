@@ -140,6 +140,12 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   if (read_options_.in_order) report();
 }
 
+std::vector<std::string> PastFlags::files() const {
+  std::vector<std::string> files = symbols_files_;
+  files.insert(files.end(), {file_, factors_file_, read_options_.splits});
+  return files;
+}
+
 wire::Settings PastFlags::file_settings() const {
   wire::Settings settings = wire::default_settings();
   if (step_s_) settings.set_step_s(*step_s_);

@@ -44,6 +44,9 @@ class PastFlags {
 
   bool reads_cluster() const { return !cluster_.empty(); }
 
+  /// The files that read() reads. Some may be empty.
+  std::vector<std::string> files() const;
+
   /// As read_windows(). What was read from a file is reported on standard error.
   void read(Version from, Version to, LogReturns returns, const EachWindow& each,
             decltype(Selection::on_market) on_market = {}) const;

@@ -17,6 +17,7 @@
 #include "cluster/cluster_file.hpp"
 #include "feeding/log_head.hpp"
 #include "feeding/log_prices.hpp"
+#include "files/output_file.hpp"
 #include "files/quote_file.hpp"
 #include "files/quote_writer.hpp"
 #include "market/splits.hpp"
@@ -79,7 +80,19 @@ std::unique_ptr<QuoteFile> open_for_log(Options& options) {
   return quotes;
 }
 
+/// Any table of quotes in a folder is a part of it, so that of an earlier run is too.
+void refuse_to_replace_input(const Options& options) {
+  namespace fs = std::filesystem;
+  for (const auto& input : {options.file, options.read.splits})
+    refuse_to_replace(input, options.out);
+  if (options.out != "-" && fs::is_directory(options.file) && fs::is_regular_file(options.out) &&
+      *fs::relative(options.out, options.file).begin() != "..") {
+    refuse_to_replace(options.out, options.out);
+  }
+}
+
 void read(Options& options) {
+  refuse_to_replace_input(options);
   wire::Settings settings = wire::default_settings();
   settings.set_step_s(options.step_s);
   settings.set_max_gap(options.max_gap.value_or(wire::default_max_gap(options.step_s)));

@@ -6,7 +6,8 @@
 
 namespace comove {
 
-/// Where one of comove's CSV tables goes. Calls throw Error.
+/// Where one of comove's CSV tables goes: an OutputFile, which close() publishes. Calls throw
+/// Error.
 class TableFile {
  public:
   virtual ~TableFile() = default;

@@ -7,12 +7,14 @@
 #include <arrow/table_builder.h>
 #include <arrow/util/decimal.h>
 #include <parquet/arrow/writer.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <tuple>
 
 #include "base/csv.hpp"
 #include "files/bytes/csv.hpp"
+#include "files/output_file.hpp"
 #include "files/parquet/outcome.hpp"
 #include "files/read/price_text.hpp"
 
@@ -58,8 +60,9 @@ arrow::Status append(arrow::ArrayBuilder& column, arrow::Type::type type, std::s
 class ParquetFile final : public TableFile {
  public:
   explicit ParquetFile(const std::filesystem::path& path)
-      : failure_(path.string() + ": cannot be written"),
-        file_(take(arrow::io::FileOutputStream::Open(path.string()), failure_)) {}
+      : output_(path),
+        failure_(output_.failure()),
+        file_(take(arrow::io::FileOutputStream::Open(dup(output_.descriptor())), failure_)) {}
 
   // Arrow's writer would otherwise end the file as it goes.
   ~ParquetFile() override { std::ignore = file_->Close(); }
@@ -83,6 +86,7 @@ class ParquetFile final : public TableFile {
     flush();
     check(writer_->Close(), failure_);
     check(file_->Close(), failure_);
+    output_.publish();
   }
 
  private:
@@ -104,6 +108,7 @@ class ParquetFile final : public TableFile {
 
   void flush() { check(writer_->WriteRecordBatch(*take(batch_->Flush(), failure_)), failure_); }
 
+  OutputFile output_;
   std::string failure_;
   std::shared_ptr<arrow::io::FileOutputStream> file_;
   std::unique_ptr<parquet::arrow::FileWriter> writer_;
