@@ -13,6 +13,7 @@ from types import TracebackType
 from comove.clock import steady_now
 from comove.cluster import Cluster, as_cluster
 from comove.error import Error
+from comove.feed_pb2 import PRICES_ADJUSTED, PRICES_TRADED
 from comove.late_history import require_versions
 from comove.line import Line, Phase
 from comove.loop import Loop
@@ -23,6 +24,7 @@ from comove.values import Cursor, Price, listed, to_cursor, to_nanos, to_prices,
 
 CLOCK_PATIENCE_S = 1.0
 """How long a feed waits for the cluster's time, before it stamps by this machine's."""
+_PRICE_KINDS = {"traded": PRICES_TRADED, "adjusted": PRICES_ADJUSTED}
 _PRICES_NOTE = re.compile(rb"\nprices (traded|adjusted)")
 """As the comove program writes it in a line's cursor."""
 _running: set[Line] = set()
@@ -156,9 +158,10 @@ class Feed:
 
     def join_prices(self, kind: str, may_note: bool) -> str:
         """Returns the line's kind of prices, "traded" or "adjusted". If it has none, it gets this
-        one, which is noted in its cursor unless the caller or another source has used that."""
-        def note() -> None:
-            if not self._outbox.marks.cursor:
+        one. For a log in format 7, which keeps no kind, that is also noted in an unused cursor."""
+        def state() -> None:
+            self._outbox.prices = _PRICE_KINDS[self._prices or kind]
+            if may_note and not stored and self._prices == kind and not self._outbox.marks.cursor:
                 self._outbox.add_columns([], [], [], [], f"\nprices {kind}".encode())
 
         self.stored_cursor()
@@ -167,9 +170,10 @@ class Feed:
             self._require_open()
             if not self._prices:
                 noted = _PRICES_NOTE.search(stored)
-                self._prices = noted[1].decode() if noted else kind
-                if may_note and not stored:
-                    self._put(note)
+                names = {number: name for name, number in _PRICE_KINDS.items()}
+                self._prices = names.get(self._line.first_receipt.floor.prices,
+                                         noted[1].decode() if noted else kind)
+                self._put(state)
             return self._prices
 
     def send(

@@ -6,7 +6,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from comove.feed_pb2 import Batch, QuoteColumns, Receipt
+from comove.feed_pb2 import PRICES_UNSTATED, Batch, QuoteColumns, Receipt
 from comove.twin_numbers import TwinNumbers
 from comove.values import check_symbol
 
@@ -71,6 +71,8 @@ class Outbox:
         self.sent = 0
         self.receipt = Receipt()
         self.marks = Marks()
+        self.prices = PRICES_UNSTATED
+        """The kind that each batch of quotes states."""
         self._table: list[str] = []
         self._places: dict[str, int] = {}
         # Four numbers for each quote of the next batch: its symbol's place, time, bid and ask.
@@ -151,7 +153,7 @@ class Outbox:
             if position.table is not pending.table or position.symbols < pending.symbols:
                 return _define_symbols(position, pending)
             quotes = QuoteColumns.FromString(pending.quotes)
-            batch = Batch(first=pending.first, quotes=quotes)
+            batch = Batch(first=pending.first, quotes=quotes, prices=self.prices)
             batch.cursor, batch.cursor_serial = pending.cursor, pending.cursor_serial
             position.through = pending.last
         elif position.marks != self.marks:

@@ -438,6 +438,10 @@ void Feed::expect(UnixNanos time) {
 
 void Feed::go_live() { worker().go_live(); }
 
+void Feed::state_prices(wire::PriceKind kind) {
+  worker().then([kind](FeedClient& client) { client.state_prices(kind); });
+}
+
 Feed::Totals Feed::flush() { return worker().wait_until_acked(false); }
 
 Feed::Totals Feed::end() {

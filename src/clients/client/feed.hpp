@@ -76,6 +76,8 @@ class Feed {
   void heartbeat(UnixNanos time);
   void expect(UnixNanos time);
   void go_live();
+  /// As in FeedClient.
+  void state_prices(wire::PriceKind kind);
 
   /// Waits until a leader has the line open, and all that was sent is acknowledged. So is a last
   /// cursor that had a placing.

@@ -107,6 +107,10 @@ class FeedClient {
   /// Ends the history: call it once the quotes sent have caught up with their source.
   void go_live();
 
+  /// Says whether the quotes from here on are as traded or adjusted. The log keeps that for the
+  /// line, in Floor::prices, and refuses a run that sends the other kind.
+  void state_prices(wire::PriceKind kind) { outbox_.state_prices(kind); }
+
   /// Ends the line cleanly. Nothing may be sent afterwards.
   void end();
 

@@ -95,6 +95,7 @@ void Outbox::cut() {
   wire::Batch batch;
   batch.set_first(added_ - filling_.size() + 1);
   *batch.mutable_quotes() = to_columns(filling_);
+  batch.set_prices(prices_);
   if (twin_) twin_->cut(batch);
   write_changes(std::exchange(marks_at_last_cut_, marks_), marks_, batch);
   write_cursor(marks_, batch);

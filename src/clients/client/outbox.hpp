@@ -70,6 +70,8 @@ class Outbox {
   void add(std::span<const Quote> quotes, std::string_view cursor,
            std::optional<Placing> placing = {});
   void set_heartbeat(UnixNanos time);
+  /// For every batch that is cut from now on.
+  void state_prices(wire::PriceKind kind) { prices_ = kind; }
   void go_live() { marks_.live = true; }
   void end();
 
@@ -114,6 +116,7 @@ class Outbox {
   /// Where they lie in their source. Either all have a Placing, or none.
   std::vector<NumberRange> filling_places_;
   std::deque<Batch> batches_;
+  wire::PriceKind prices_ = wire::PRICES_UNSTATED;
   Marks marks_;
   Marks marks_at_last_cut_;
   std::uint64_t added_ = 0;

@@ -24,13 +24,22 @@ std::string_view before_prices(std::string_view cursor) {
   return cursor.substr(0, cursor.find(kPrices));
 }
 
-std::optional<PriceKind> join_prices(std::optional<PriceKind> line,
-                                     std::optional<PriceKind> input) {
-  if (line && input && line != input) {
+LinePrices::LinePrices(Feed& feed) : feed_(feed) {
+  const wire::PriceKind kept = feed.stored_floor().prices();
+  join(kept == wire::PRICES_UNSTATED ? prices_in(feed.stored_cursor())
+       : kept == wire::PRICES_TRADED ? PriceKind::kTraded
+                                     : PriceKind::kAdjusted);
+}
+
+bool LinePrices::join(std::optional<PriceKind> input) {
+  if (!input || input == kind_) return false;
+  if (kind_) {
     throw Error("the line has {0} prices, and these are {1}; send {0} ones, or give another --line",
-                to_string(*line), to_string(*input));
+                to_string(*kind_), to_string(*input));
   }
-  return input ? input : line;
+  kind_ = input;
+  feed_.state_prices(input == PriceKind::kTraded ? wire::PRICES_TRADED : wire::PRICES_ADJUSTED);
+  return true;
 }
 
 }  // namespace comove::feeding

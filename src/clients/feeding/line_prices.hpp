@@ -4,10 +4,12 @@
 #include <string>
 #include <string_view>
 
+#include "client/feed.hpp"
 #include "files/read_options.hpp"
 
-/// A line has traded prices or adjusted ones. Once an input has shown which, a note in the line's
-/// cursor says so: in a bookmark, after a topic's offsets, or by itself.
+/// A line has traded prices or adjusted ones. Once an input has shown which, the log keeps that. A
+/// log in format 7 does not, so a note in the line's cursor says it too: in a bookmark, after a
+/// topic's offsets, or by itself.
 namespace comove::feeding {
 
 /// Empty for no kind.
@@ -16,7 +18,20 @@ std::optional<PriceKind> prices_in(std::string_view cursor);
 /// What comes before the note.
 std::string_view before_prices(std::string_view cursor);
 
-/// The line's kind, once it has had the input. Throws Error if the two differ.
-std::optional<PriceKind> join_prices(std::optional<PriceKind> line, std::optional<PriceKind> input);
+/// The kind of one run's prices.
+class LinePrices {
+ public:
+  /// `feed` must outlive this. It waits until the line is open.
+  explicit LinePrices(Feed& feed);
+
+  /// Takes what the input has shown so far, ahead of its next quotes. Returns whether that is news
+  /// for the line. Throws Error if the line has the other kind.
+  bool join(std::optional<PriceKind> input);
+  std::optional<PriceKind> kind() const { return kind_; }
+
+ private:
+  Feed& feed_;
+  std::optional<PriceKind> kind_;
+};
 
 }  // namespace comove::feeding

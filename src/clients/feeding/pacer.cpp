@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "feeding/line_prices.hpp"
 #include "files/read/time_text.hpp"
 #include "market/number_ranges.hpp"
 #include "market/prices.hpp"
@@ -333,9 +332,9 @@ std::uint64_t Pacer::start() {
     open_keeper(bar_delay());
     inherited_ = parse_bookmark(feed_.stored_cursor());
   }
-  line_prices_ = prices_in(feed_.stored_cursor());
+  prices_.emplace(feed_);
   try {
-    price_kind();
+    join_prices();
   } catch (const Error&) {
     withdraw();
     throw;
@@ -581,8 +580,11 @@ void Pacer::send_again(const PlacedQuotes& quotes) {
   }
 }
 
-std::optional<PriceKind> Pacer::price_kind() const {
-  return join_prices(line_prices_, schedule_.prices ? schedule_.prices() : std::nullopt);
+void Pacer::join_prices() {
+  if (prices_ && prices_->join(schedule_.prices ? schedule_.prices() : std::nullopt) &&
+      schedule_.bookmarks == Bookmarks::kNone && feed_.stored_cursor().empty()) {
+    feed_.send(std::span<const Quote>{}, prices_note(prices_->kind()));
+  }
 }
 
 std::string Pacer::cursor() const {
@@ -593,7 +595,7 @@ std::string Pacer::cursor() const {
   bookmark.left_out = tally_.left_out();
   bookmark.unstored = unstored_;
   bookmark.missed_splits = missed_splits();
-  bookmark.prices = price_kind();
+  bookmark.prices = prices_ ? prices_->kind() : std::nullopt;
   return to_cursor(bookmark);
 }
 
@@ -638,11 +640,7 @@ void Pacer::send(std::span<const Quote> quotes, std::optional<UnixNanos> due) {
 void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64_t> numbers,
                       std::uint64_t place, std::optional<UnixNanos> due) {
   // A stream may show its kind at any row.
-  const std::optional<PriceKind> prices = price_kind();
-  if (schedule_.bookmarks == Bookmarks::kNone && std::exchange(line_prices_, prices) != prices &&
-      feed_.stored_cursor().empty()) {
-    feed_.send(std::span<const Quote>{}, prices_note(prices));
-  }
+  join_prices();
   splits_.announce_before(quotes, schedule_.shift);
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;

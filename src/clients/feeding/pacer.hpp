@@ -11,6 +11,7 @@
 #include "base/quote_source.hpp"
 #include "client/feed.hpp"
 #include "feeding/bookmark.hpp"
+#include "feeding/line_prices.hpp"
 #include "feeding/market_start.hpp"
 #include "feeding/split_announcer.hpp"
 #include "feeding/tally.hpp"
@@ -149,8 +150,8 @@ class Pacer {
   void withdraw();
   std::uint64_t excused_late_quotes();
   Duration bar_delay() const { return schedule_.bar_delay ? schedule_.bar_delay() : 0s; }
-  /// The line's. Throws Error if the source has shown the other kind.
-  std::optional<PriceKind> price_kind() const;
+  /// Throws Error if the source has shown another kind than the line's.
+  void join_prices();
   std::string cursor() const;
   void store_left_out();
   void set_shift(std::chrono::seconds shift);
@@ -186,8 +187,8 @@ class Pacer {
   Unstored unstored_;
   /// What the line's cursor held when this run began, whatever its source.
   std::optional<Bookmark> inherited_;
-  std::optional<PriceKind> line_prices_;
-  std::size_t open_rows_ = 0;  ///< How many the keeper has been told of.
+  std::optional<LinePrices> prices_;  ///< Once the source has given a quote.
+  std::size_t open_rows_ = 0;         ///< How many the keeper has been told of.
   /// Quotes or splits have been left out since the last cursor.
   bool has_left_out_ = false;
   /// What is no later than `after_` may be left out of a source that has gone on otherwise.

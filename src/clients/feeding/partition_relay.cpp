@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "feeding/line_prices.hpp"
 #include "feeding/log_prices.hpp"
 #include "market/quote_codec.hpp"
 
@@ -62,7 +61,7 @@ FeedClient::Handlers PartitionRelay::handlers() {
 }
 
 void PartitionRelay::open() {
-  prices_ = prices_in(feed_.stored_cursor());
+  prices_.emplace(feed_);
   if (const std::string text{before_prices(feed_.stored_cursor())}; !text.empty()) {
     const std::optional<TopicCursor> stored = parse_topic_cursor(text);
     if (!stored) {
@@ -125,7 +124,7 @@ bool PartitionRelay::take(std::int64_t offset, std::string_view value) {
   is_sending_.store(true, std::memory_order_relaxed);
   if (cursor_.read.position.next < 0) cursor_.read.position.next = offset;
   const std::span<const Quote> quotes = reader_.read(offset, value);
-  if (!quotes.empty()) prices_ = join_prices(prices_, reader_.prices());
+  if (!quotes.empty()) prices_->join(reader_.prices());
   if (is_twin() && !quotes.empty() && (quotes.size() > 1 || reader_.joins_rows())) {
     throw Error("{}, offset {}: with --twin, each message must be one whole quote",
                 partition_.name(), offset);
@@ -195,7 +194,7 @@ void PartitionRelay::send_part(std::size_t begin, std::size_t end, const Point& 
                         .continues = continues_};
   // A cursor with no placing has the log forget what is owed.
   feed_.send_numbered(std::span{quotes_}.subspan(begin, end - begin), numbers,
-                      to_string(cursor_) + prices_note(prices_),
+                      to_string(cursor_) + prices_note(prices_->kind()),
                       options_.read.skip_bad_rows ? std::nullopt : std::optional{placing});
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/warning_tally.hpp"
 #include "client/feed.hpp"
+#include "feeding/line_prices.hpp"
 #include "feeding/message_reader.hpp"
 #include "feeding/split_announcer.hpp"
 #include "feeding/topic_cursor.hpp"
@@ -80,7 +81,7 @@ class PartitionRelay {
   SplitAnnouncer splits_;
 
   TopicCursor cursor_;
-  std::optional<PriceKind> prices_;
+  std::optional<LinePrices> prices_;
   /// Until the messages that earlier runs have sent are read again: where those ended.
   std::optional<Point> earlier_end_;
   bool continues_ = false;

@@ -362,6 +362,7 @@ void FeedService::send_receipt(Producer& producer, const wire::LineState& line,
     *receipt.mutable_owed() = owed_by(line, committed_.twins());
     *receipt.mutable_floor() = line.earlier_floor();
     receipt.mutable_floor()->set_is_left_open(line.floor().is_left_open());
+    receipt.mutable_floor()->set_prices(line.floor().prices());
     receipt.set_reached_ns(count(reached_time(line)));
   }
   wire::Message message;

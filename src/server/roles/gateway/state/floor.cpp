@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
+
 namespace comove {
 
 wire::Floor floor_for(const wire::RunRecord& run, wire::Floor floor) {
@@ -12,6 +14,17 @@ wire::Floor floor_for(const wire::RunRecord& run, wire::Floor floor) {
   before.set_since_cursor(floor.since_cursor());
   floor.set_twins(run.run());
   return floor;
+}
+
+wire::PriceKind new_price_kind(const wire::LineState& line, const wire::Batch& batch) {
+  if (!wire::PriceKind_IsValid(batch.prices()))
+    throw Error("a batch has an unknown kind of prices");
+  const wire::PriceKind own = line.floor().prices();
+  if (own == wire::PRICES_UNSTATED) return batch.prices();
+  if (batch.prices() == wire::PRICES_UNSTATED || batch.prices() == own)
+    return wire::PRICES_UNSTATED;
+  throw Error("the line has {0} prices, and these are not; send {0} ones, or use another line",
+              own == wire::PRICES_TRADED ? "traded" : "adjusted");
 }
 
 void set_floors(wire::LineState& line, const wire::RunRecord& record) {
@@ -25,6 +38,7 @@ void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
   // Earlier formats left none in their checkpoints, so their records must leave none either.
   if (!line.has_floor()) return;
   wire::Floor& floor = *line.mutable_floor();
+  if (record.prices() != wire::PRICES_UNSTATED) floor.set_prices(record.prices());
   if (floor.has_is_left_open() && (record.ends() || !quotes.empty())) {
     floor.set_is_left_open(!record.ends());
   }

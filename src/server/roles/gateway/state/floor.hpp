@@ -12,6 +12,9 @@ namespace comove {
 /// The floor with which a run begins. If twins come back, and no other run has stored a quote
 /// meanwhile, it still tells what came before them.
 wire::Floor floor_for(const wire::RunRecord& run, wire::Floor floor);
+/// The kind of prices that a batch gives to a line which has none yet. Throws Error if the line has
+/// had the other kind.
+wire::PriceKind new_price_kind(const wire::LineState& line, const wire::Batch& batch);
 /// Gives a line the floors of the run that begins.
 void set_floors(wire::LineState& line, const wire::RunRecord& record);
 

@@ -306,6 +306,7 @@ wire::Batch TwinWay::marks_of(const wire::LineState& line, const wire::Batch& ba
   wire::Batch marks;
   marks.set_first(line.through() + 1);
   marks.set_live(batch.live());
+  marks.set_prices(batch.prices());
   marks.set_heartbeat_ns(speaks ? batch.heartbeat_ns() : 0);
   marks.set_idle(batch.idle() && speaks && (first_ == 0 || first_ > line.through()));
   if (takes_cursor(line, batch)) marks.set_cursor(batch.cursor());
