@@ -125,7 +125,7 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
                              flags.numbered};
   schedule.pace = feeding::Pace::kArrival;
   schedule.bar_delay = [&] { return file.bar_delay(); };
-  schedule.prices = [&] { return file.report().prices; };
+  schedule.report = [&]() -> const ReadReport& { return file.report(); };
   schedule.on_send = warn_if_behind(head);
   const bool asks_at_end =
       is_live_pipe(flags) && !flags.from_start && !flags.after && !flags.after_stored;
@@ -195,7 +195,7 @@ void feed(FeedFlags& flags) {
 
   schedule.open_rows = [&] { return file->open_rows(); };
   schedule.bar_delay = [&] { return file->bar_delay(); };
-  schedule.prices = [&] { return file->report().prices; };
+  schedule.report = [&]() -> const ReadReport& { return file->report(); };
   schedule.is_unfinished = [&] { return file->report().skipped.contains(Skip::kUnfinished); };
   if (flags.live_from) {
     schedule.shift =

@@ -46,6 +46,43 @@ def test_a_file_that_is_now_read_at_other_times_is_not_stored_again(cluster, tmp
     assert stored(cluster) == 5
 
 
+def local_rows(first, last):
+    return text(HEADER, [f"2025-03-10 09:30:{n:02},A,{100 + n % 3}" for n in range(first, last)])
+
+
+@pytest.mark.parametrize("before, after", [
+    ([], ["--zone", "America/New_York"]), (["--zone", "Asia/Tokyo"], []),
+    (["--zone", "Europe/Paris"], ["--zone", "America/New_York"]),
+    ([], ["--zone", "America/New_York", "--after", "stored"])])
+def test_a_file_is_not_stored_again_hours_later(cluster, tmp_path, before, after):
+    file = save(tmp_path, {"q.csv": local_rows(0, 10)})
+    cluster.run("feed", file, *before)
+    save(tmp_path, {"q.csv": local_rows(0, 15)})
+    done = cluster.run("feed", file, *after, check=False)
+    assert done.returncode == 1 and "Nothing was sent" in done.stderr
+    assert stored(cluster) == 10
+    advised = done.stderr.split("--after ")[1].split()[0]
+    cluster.run("feed", file, *after[:2], "--after", advised)
+    cluster.run("feed", file, *after[:2])
+    assert stored(cluster) == 15
+
+
+def test_an_earlier_file_is_not_stored_again_with_its_zone(cluster, tmp_path):
+    files = [save(tmp_path, {f"{n}.csv": local_rows(10 * n, 10 * n + 10)}) for n in range(3)]
+    for file in files[:2]:
+        cluster.run("feed", file)
+    done = [cluster.run("feed", file, "--zone", "America/New_York", check=False) for file in files]
+    assert [each.returncode for each in done] == [1, 1, 0]
+    assert stored(cluster) == 30
+
+
+def test_a_file_is_not_stored_again_months_later(cluster, tmp_path):
+    file = save(tmp_path, {"q.csv": local_rows(0, 10).replace("2025-03-10", "03/10/2025")})
+    cluster.run("feed", file, "--date-order", "mdy")
+    assert "Nothing was sent" in cluster.run("feed", file, "--date-order", "dmy", check=False).stderr
+    assert stored(cluster) == 10
+
+
 def test_a_file_that_starts_with_a_straggler_is_stored_on_request(cluster, tmp_path):
     cluster.run("feed", save(tmp_path, {"q.csv": text(HEADER, rows(0, 10))}))
     file = save(tmp_path, {"q.csv": text(HEADER, rows(7, 8) + rows(10, 20))})

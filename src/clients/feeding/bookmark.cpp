@@ -16,13 +16,14 @@ namespace {
 /// The cursor's first word. It names the format, and with it the way of hashing.
 constexpr std::string_view kFormat = "file/3";
 
+constexpr std::string_view kFirstRow = "\nrow ";
 constexpr std::string_view kMissed = "\nmissed";
 constexpr std::string_view kAside = "\nafter ";
 
 /// So that a bookmark always fits in a cursor, with room for an aside.
 constexpr std::size_t kMaxStretches = 100;
 constexpr std::size_t kMaxOpen = 32;
-constexpr std::size_t kListBytes = 3600;
+constexpr std::size_t kListBytes = 3500;
 
 std::int64_t read_number(std::istream& words) {
   std::int64_t value = 0;
@@ -55,6 +56,25 @@ std::vector<std::uint32_t> parse_missed(std::string_view cursor) {
   cursor.remove_prefix(start + kMissed.size());
   std::istringstream words{std::string{cursor.substr(0, cursor.find('\n'))}};
   return {std::istream_iterator<std::uint32_t>{words >> std::hex}, {}};
+}
+
+std::string first_row_note(const std::optional<FirstRow>& row) {
+  if (!row) return "";
+  return fmt::format("{}{} {} {} {:x}", kFirstRow, count(row->time), static_cast<int>(row->clock),
+                     row->offset.count(), row->hash);
+}
+
+std::optional<FirstRow> parse_first_row(std::string_view cursor) {
+  const std::size_t start = cursor.find(kFirstRow);
+  if (start == std::string_view::npos) return std::nullopt;
+  std::istringstream words{std::string{cursor.substr(start + kFirstRow.size())}};
+  FirstRow row;
+  row.time = to_time(read_number(words));
+  row.clock = static_cast<FirstRow::Clock>(read_number(words));
+  row.offset = std::chrono::seconds{read_number(words)};
+  const bool is_sound =
+      words >> row.hash && row.time >= UnixNanos{} && row.offset > -24h && row.offset < 24h;
+  return is_sound ? std::optional{row} : std::nullopt;
 }
 
 std::optional<Aside> parse_aside(std::string_view cursor) {
@@ -111,6 +131,14 @@ bool Bookmark::covers_the_same(const Bookmark& other) const {
          (digest == other.digest || (is_loose && (loose_digest & known) == other.loose_digest));
 }
 
+Duration Bookmark::moved_by(const FirstRow& other) const {
+  if (!first_row) return 0s;
+  if (first_row->hash == other.hash) return other.time - first_row->time;
+  const bool are_local =
+      first_row->clock != FirstRow::kOwnZone && other.clock != FirstRow::kOwnZone;
+  return are_local && first_row->clock != other.clock ? first_row->offset - other.offset : 0s;
+}
+
 std::string to_cursor(const Bookmark& bookmark) {
   std::string stretches;
   std::size_t listed = 0;
@@ -131,7 +159,8 @@ std::string to_cursor(const Bookmark& bookmark) {
     open.insert(0, words);
     ++opened;
   }
-  const std::string notes = with_missed(prices_note(bookmark.prices), bookmark.missed_splits);
+  const std::string notes = with_missed(
+      prices_note(bookmark.prices) + first_row_note(bookmark.first_row), bookmark.missed_splits);
   return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {} {}{} {:x}{}{}", kFormat,
                      count(bookmark.floor), count(bookmark.after), bookmark.left_out,
                      bookmark.quotes, bookmark.shift.count(), bookmark.opening, bookmark.digest,
@@ -165,6 +194,7 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
     bookmark.unstored.add(first, first + size);
   }
   bookmark.prices = prices_in(cursor);
+  bookmark.first_row = parse_first_row(cursor);
   bookmark.missed_splits = parse_missed(cursor);
   bookmark.aside = parse_aside(cursor);
   if (has_sites) legacy::allow_for_a_move(format, bookmark);

@@ -13,7 +13,7 @@
 #include "base/quote.hpp"
 #include "comove/feed.pb.h"
 #include "feeding/quote_hasher.hpp"
-#include "files/read_options.hpp"
+#include "files/read_report.hpp"
 
 namespace comove::feeding {
 
@@ -85,10 +85,15 @@ struct Bookmark {
   std::vector<std::uint32_t> missed_splits;
   /// The kind of all the line's prices, once an input has shown it.
   std::optional<PriceKind> prices;
+  /// Until release 0.8.0 it was not recorded.
+  std::optional<FirstRow> first_row;
   std::optional<Aside> aside;
 
   bool is_sorted() const { return loose_opening != 0; }
   bool covers_the_same(const Bookmark& other) const;
+  /// How much later an input with that first row would put this source's rows: if it starts with
+  /// the same row, or if just one of the two was told the zone of its times. Otherwise 0.
+  Duration moved_by(const FirstRow& other) const;
 };
 
 std::string to_cursor(const Bookmark& bookmark);

@@ -31,15 +31,14 @@ LinePrices::LinePrices(Feed& feed) : feed_(feed) {
                                      : PriceKind::kAdjusted);
 }
 
-bool LinePrices::join(std::optional<PriceKind> input) {
-  if (!input || input == kind_) return false;
+void LinePrices::join(std::optional<PriceKind> input) {
+  if (!input || input == kind_) return;
   if (kind_) {
     throw Error("the line has {0} prices, and these are {1}; send {0} ones, or give another --line",
                 to_string(*kind_), to_string(*input));
   }
   kind_ = input;
   feed_.state_prices(input == PriceKind::kTraded ? wire::PRICES_TRADED : wire::PRICES_ADJUSTED);
-  return true;
 }
 
 }  // namespace comove::feeding

@@ -24,9 +24,9 @@ class LinePrices {
   /// `feed` must outlive this. It waits until the line is open.
   explicit LinePrices(Feed& feed);
 
-  /// Takes what the input has shown so far, ahead of its next quotes. Returns whether that is news
-  /// for the line. Throws Error if the line has the other kind.
-  bool join(std::optional<PriceKind> input);
+  /// Takes what the input has shown so far, ahead of its next quotes. Throws Error if the line has
+  /// the other kind.
+  void join(std::optional<PriceKind> input);
   std::optional<PriceKind> kind() const { return kind_; }
 
  private:

@@ -348,7 +348,9 @@ std::uint64_t Pacer::start() {
   const std::optional<Bookmark> stored = stored_bookmark();
   if (!stored) return 0;
   may_start_as_another_ = schedule_.after_stored;
-  if (stored->aside && !schedule_.after && !schedule_.after_stored) heed(*stored->aside);
+  const bool is_told =
+      schedule_.after || (stored->aside && !schedule_.after_stored && heed(*stored->aside));
+  if (!is_told && !opens_as(*stored)) refuse_if_moved(*stored);
   // Another time than that of the last run is a new instruction.
   if (!opens_as(*stored) || schedule_.after.value_or(stored->after) != stored->after) {
     if (const std::uint64_t owed = stored->unstored.size(); owed != 0) {
@@ -392,12 +394,31 @@ bool Pacer::opens_as(const Bookmark& stored) {
   return false;
 }
 
-void Pacer::heed(const Aside& aside) {
+bool Pacer::heed(const Aside& aside) {
   open_keeper(aside.delay);
-  if (keeper_.bookmark().opening != aside.opening || schedule_.pace == Pace::kClock) return;
+  if (keeper_.bookmark().opening != aside.opening || schedule_.pace == Pace::kClock) return false;
   const bool has_others = feed_.stored_floor().since_cursor() != wire::Floor::NOTHING;
   set_limits(has_others ? line_floor() : aside.floor, aside.after);
   may_start_as_another_ = true;
+  return true;
+}
+
+void Pacer::refuse_if_moved(const Bookmark& stored) {
+  const UnixNanos floor = line_floor();
+  const auto own = schedule_.report ? schedule_.report().first_row : std::nullopt;
+  if (!own || floor == UnixNanos::min()) return;
+  Duration moved = stored.moved_by(*own);
+  if (!stored.first_row) {
+    open_keeper(stored.delay.value_or(0s) + own->offset);
+    if (keeper_.opens_as(stored)) moved = -own->offset;
+  }
+  if (moved <= 0s || block_.front().time - moved > floor) return;
+  withdraw();
+  throw Error(
+      "the line has quotes up to {}, whose times were read with other flags, such as --zone. With "
+      "these flags they would reach {}, so this input's rows may be stored already. Nothing was "
+      "sent; --after {} sends what is newer, and --from-start sends all",
+      to_text(floor), to_text(floor + moved), to_text(floor + moved));
 }
 
 /// A source that is played as if it were now has no times of its own to compare. Bars may be stored
@@ -581,10 +602,7 @@ void Pacer::send_again(const PlacedQuotes& quotes) {
 }
 
 void Pacer::join_prices() {
-  if (prices_ && prices_->join(schedule_.prices ? schedule_.prices() : std::nullopt) &&
-      schedule_.bookmarks == Bookmarks::kNone && feed_.stored_cursor().empty()) {
-    feed_.send(std::span<const Quote>{}, prices_note(prices_->kind()));
-  }
+  if (prices_ && schedule_.report) prices_->join(schedule_.report().prices);
 }
 
 std::string Pacer::cursor() const {
@@ -596,6 +614,7 @@ std::string Pacer::cursor() const {
   bookmark.unstored = unstored_;
   bookmark.missed_splits = missed_splits();
   bookmark.prices = prices_ ? prices_->kind() : std::nullopt;
+  if (schedule_.report) bookmark.first_row = schedule_.report().first_row;
   return to_cursor(bookmark);
 }
 
@@ -641,6 +660,10 @@ void Pacer::hand_over(std::span<const Quote> quotes, std::span<const std::uint64
                       std::uint64_t place, std::optional<UnixNanos> due) {
   // A stream may show its kind at any row.
   join_prices();
+  if (schedule_.bookmarks == Bookmarks::kNone && prices_ && prices_->kind() &&
+      !std::exchange(has_noted_prices_, true) && feed_.stored_cursor().empty()) {
+    feed_.send(std::span<const Quote>{}, prices_note(prices_->kind()));
+  }
   splits_.announce_before(quotes, schedule_.shift);
   shifted_.assign(quotes.begin(), quotes.end());
   for (Quote& quote : shifted_) quote.time += schedule_.shift;

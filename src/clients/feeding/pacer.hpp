@@ -51,8 +51,8 @@ struct Schedule {
   /// As in QuoteFile. Either may be empty.
   std::function<std::span<const OpenRow>()> open_rows;
   std::function<Duration()> bar_delay;
-  /// As ReadReport::prices. May be empty.
-  std::function<std::optional<PriceKind>()> prices;
+  /// What the source's reader has found so far. May be empty.
+  std::function<const ReadReport&()> report;
   /// Whether the source has held back rows for a later run, once it has ended. May be empty.
   std::function<bool()> is_unfinished;
   /// A quote that is no later than those of the line's other sources is an error.
@@ -122,7 +122,9 @@ class Pacer {
   /// Whether the source begins as the bookmark's did. If so, the keeper hashes as that did.
   bool opens_as(const Bookmark& stored);
   /// Takes over what an earlier run was told of this source, if it is the aside's.
-  void heed(const Aside& aside);
+  bool heed(const Aside& aside);
+  /// Throws Error if the source may hold the rows that the line has, read as of later times.
+  void refuse_if_moved(const Bookmark& stored);
   std::uint64_t resume(const Bookmark& stored, PlacedQuotes unstored);
   /// Passes the quotes that `stored` covers, and returns those of them that are not stored. Returns
   /// nothing if the source has other quotes there.
@@ -203,6 +205,7 @@ class Pacer {
   UnixNanos first_close_;
   std::uint64_t before_first_close_ = 0;
   std::uint64_t newly_left_out_ = 0;
+  bool has_noted_prices_ = false;
   bool is_resumed_ = false;
   bool has_sites_;
   UnixNanos not_before_ = UnixNanos::min();

@@ -45,6 +45,18 @@ struct OpenRow {
   std::optional<std::string> ratio;
 };
 
+/// How an input's first row got its time, by which a later run can tell that flags have moved it.
+struct FirstRow {
+  enum Clock : std::uint8_t { kOwnZone, kAssumedUtc, kGivenZone };
+
+  /// Of its symbol, its prices, and its time as written. Cursors store it.
+  std::uint64_t hash = 0;
+  UnixNanos time;
+  Clock clock = kOwnZone;
+  /// That of the given zone, at that time.
+  std::chrono::seconds offset{};
+};
+
 /// What was read and what was left out.
 struct ReadReport {
   static constexpr std::size_t kMaxNotes = 20;
@@ -87,6 +99,7 @@ struct ReadReport {
   std::optional<UnixNanos> unfinished_at;
   /// If a flag, the headings or a split has shown it.
   std::optional<PriceKind> prices;
+  std::optional<FirstRow> first_row;
   UnixNanos first = UnixNanos::max();
   UnixNanos last = UnixNanos::min();
   std::map<Skip, Skipped> skipped;

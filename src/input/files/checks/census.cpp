@@ -174,6 +174,7 @@ void Census::count_times(const Layout& layout, const Batch& batch) {
   }
   const UnixNanos first = batch.quotes.front().time;
   const UnixNanos last = batch.quotes.back().time;
+  if (!report_.first_row) report_.first_row = batch.first_row;
   report_.quotes += batch.quotes.size();
   report_.first = std::min(report_.first, first);
   report_.last = std::max(report_.last, last);

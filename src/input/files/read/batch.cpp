@@ -7,6 +7,7 @@
 
 #include "base/csv.hpp"
 #include "base/error.hpp"
+#include "base/random.hpp"
 #include "base/text.hpp"
 #include "files/bytes/csv.hpp"
 #include "files/checks/series_check.hpp"
@@ -78,6 +79,7 @@ class BatchParser {
 
   void parse_row(Cells cells) {
     check_width(cells);
+    cells_ = cells;
     if (!layout_.wants(cells)) {
       if (!is_in_data() && std::ranges::count_if(cells, has_digit) > 1) mark_data();
       return pass_over(cells, Skip::kUnwanted);
@@ -379,6 +381,7 @@ class BatchParser {
     if (batch_.quotes.empty()) {
       batch_.opening = quote.time;
       batch_.opening_line = rows_.line();
+      batch_.first_row = describe_row(quote);
     } else if (quote.time < batch_.closing) {
       tally(batch_.steps_back);
       if (layout_.is_named_for_symbol && layout_.kind == RowKind::kQuote && !layout_.newest_first &&
@@ -389,6 +392,23 @@ class BatchParser {
     batch_.closing = quote.time;
     batch_.quotes.push_back(quote);
     if (!layout_.unread.empty() || layout_.is_named_for_symbol) starts_.push_back(row_start_);
+  }
+
+  FirstRow describe_row(const Quote& quote) const {
+    const TimeEvidence& seen = times_.seen();
+    const auto day = seen.took_day ? layout_.time_style.day : std::nullopt;
+    FirstRow row{.time = quote.time};
+    for (const unsigned char byte : fmt::format(
+             "{}\n{} {}\n{}\n{} {}", cells_[layout_.time],
+             layout_.date ? cells_[*layout_.date] : "", day ? day->time_since_epoch().count() : 0,
+             batch_.listings[index(quote.symbol)].key, quote.bid.nanos, quote.ask.nanos)) {
+      row.hash = mix(row.hash + byte);
+    }
+    if (layout_.calendar || times_.written_offset()) return row;
+    const std::optional<absl::TimeZone>& zone = layout_.time_style.zone;
+    row.clock = zone ? FirstRow::kGivenZone : FirstRow::kAssumedUtc;
+    if (zone) row.offset = zone->At(absl::FromUnixNanos(count(quote.time))).offset * 1s;
+    return row;
   }
 
   std::uint64_t bad_rows() const {
@@ -407,6 +427,7 @@ class BatchParser {
   std::string_view text_;
   const ReadOptions& options_;
   CsvRows rows_;
+  Cells cells_;  ///< Of the row that is being parsed.
   /// Where this row starts in the text, and where each quote's does if they may be mixed.
   std::size_t row_start_ = 0;
   std::vector<std::size_t> starts_;

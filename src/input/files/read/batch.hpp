@@ -49,6 +49,7 @@ struct Batch {
   UnixNanos opening;
   UnixNanos closing;
   std::uint64_t opening_line = 0;
+  FirstRow first_row;
   Tally steps_back;
   /// In a file that is named for its symbol: the quotes at which time starts again, as it does
   /// where files were joined.
