@@ -104,7 +104,10 @@ void add_table_flags(SchemaFlags& flags, Schema& schema) {
 }
 
 void add_column_flags(SchemaFlags& flags, Schema& schema) {
-  flags.add("--time-column", schema.time_column, "A heading, or a number from 1");
+  flags.add("--time-column", schema.time_column, "A heading, or a number from 1")
+      ->each([&schema](const std::string&) { schema.has_own_dates = true; });
+  flags.add("--own-dates", schema.has_own_dates, "The times' dates count, whatever a column says")
+      ->group("");
   flags.add("--date-column", schema.date_column, "Goes with times of day");
   flags.add("--symbol-column", schema.symbol_column, "A heading or a number");
   flags.add("--daily-ids", schema.has_daily_ids, "The symbols are ids that last a day")->group("");
@@ -159,7 +162,10 @@ void add_time_flags(SchemaFlags& flags, Schema& schema) {
   flags
       .add("--bar-seconds", schema.bar_seconds,
            "The length of bars, so that each counts when it ends; 0 takes times as written")
-      ->check(CLI::Range(0, 86'400));
+      ->check(CLI::Range(0, 86'400))
+      ->each([&schema](const std::string&) { schema.has_aligned_bars = true; });
+  flags.add("--aligned-bars", schema.has_aligned_bars, "No symbol's bars are stamped a step late")
+      ->group("");
   flags
       .add("--next-day-from", schema.next_day_from,
            "The hour from which a daily bar belongs to the next date; 24 for none")
@@ -197,8 +203,9 @@ std::string add_schema_flags(CLI::App& group, Schema& schema) {
 /// Sets each flag of `group` that the text has a key for, unless the command line has overruled it.
 void load_schema(CLI::App& group, ReadOptions& options, std::string_view text,
                  const std::string& file) try {
-  bool is_unsorted = options.is_unsorted;
-  for (const auto& [key, node] : toml::parse(text, file)) {
+  const Schema given = options;
+  const toml::table keys = toml::parse(text, file);
+  for (const auto& [key, node] : keys) {
     CLI::Option* flag = group.get_option_no_throw(fmt::format("--{}", key.str()));
     if (flag == nullptr)
       throw Error("{}:{}: no schema has the key {}", file, key.source().begin.line,
@@ -217,9 +224,13 @@ void load_schema(CLI::App& group, ReadOptions& options, std::string_view text,
     }
     if (flag->count() != 0) flag->run_callback();
     flag->clear();
-    if (key == "unsorted") is_unsorted |= node.value_or(false);
   }
-  options.is_unsorted = is_unsorted;
+  // Other flags imply these on the command line, where a person gives them, and not in a schema.
+  for (const auto& [key, answer] : {std::pair{"unsorted", &Schema::is_unsorted},
+                                    {"own-dates", &Schema::has_own_dates},
+                                    {"aligned-bars", &Schema::has_aligned_bars}}) {
+    options.*answer = given.*answer || keys[key].value_or(false);
+  }
   options.is_saved = true;
 } catch (const toml::parse_error& error) {
   throw Error("{}:{}: {}", file, error.source().begin.line, error.description());

@@ -1,6 +1,7 @@
 """Parquet against pyarrow, both ways. test_parquet.py runs these in a Python that has it."""
 
 import datetime
+import json
 import os
 import subprocess
 import zipfile
@@ -161,6 +162,102 @@ def test_no_row_is_read_that_a_table_does_not_hold(tmp_path):
     assert read(tmp_path / "table") == read(tmp_path / "one.parquet")
     (tmp_path / "table/_delta_log").mkdir()
     assert "removed rows" in comove("read", tmp_path / "table", check=False).stderr
+
+
+@pytest.mark.parametrize("ids", [
+    pa.array([bytes(16)] * 10, pa.uuid()), pa.array([b"a\0b"] * 10, pa.binary(3)),
+    pa.array(["a\0b"] * 10), pa.array(["a\0b"] * 10, pa.string_view()),
+    pa.array(["x" * 100_000] * 10)], ids=lambda ids: str(ids.type))
+def test_no_cell_makes_a_file_pass_for_binary(ids, tmp_path):
+    ticks(10).to_parquet(tmp_path / "plain.parquet")
+    (tmp_path / "table").mkdir()
+    pq.write_table(pa.table(ticks(10)).append_column("id", ids), tmp_path / "table/a.parquet")
+    assert read(tmp_path / "table") == read(tmp_path / "plain.parquet")
+
+
+def test_a_table_of_times_and_numbers_is_never_passed_over(tmp_path):
+    ticks().to_parquet(tmp_path / "a.parquet")
+    pd.DataFrame({"symbol": ["XOM"], "name": ["Exxon"]}).to_parquet(tmp_path / "names.parquet")
+    assert read(tmp_path) == read(tmp_path / "a.parquet")
+    ticks()[["symbol", "time", "bid", "ask"]].rename(columns={"time": "when"}).to_parquet(
+        tmp_path / "b.parquet")
+    done = comove("read", tmp_path, check=False)
+    assert done.returncode == 1 and "b.parquet" in done.stderr
+
+
+def test_the_instants_of_spark_keep_their_time_in_any_zone(tmp_path):
+    table = pa.table(ticks()).replace_schema_metadata()
+    with pq.ParquetWriter(tmp_path / "spark", table.schema, use_deprecated_int96_timestamps=True,
+                          store_schema=False) as writer:
+        writer.write_table(table)
+        writer.add_key_value_metadata({"org.apache.spark.sql.parquet.row.metadata": json.dumps(
+            {"fields": [{"name": "time", "type": "timestamp"}]})})
+    assert read(tmp_path / "spark", "--zone", "Asia/Tokyo").split()[1].startswith(f"{START},")
+
+
+@pytest.mark.parametrize("bid, wanted", [
+    (42_000.0, "42000"), (Decimal("15000000"), "15000000"), (42 * 10**9, "42"), (42e9, "42")])
+def test_only_what_can_be_no_price_is_in_billionths(bid, wanted, tmp_path):
+    pq.write_table(pa.table({"ts_recv": [START], "symbol": ["A"], "bid_px_00": [bid],
+                             "ask_px_00": [bid]}), tmp_path / "book")
+    assert read(tmp_path / "book").split()[1] == f"{START},A,{wanted},{wanted}"
+
+
+def test_only_what_comove_wrote_is_taken_for_its_own(tmp_path):
+    frame = ticks(symbols=["XOM  "]).rename(columns={"time": "ts"}).drop(columns="size")
+    frame.to_parquet(tmp_path / "padded.parquet")
+    assert read(tmp_path / "padded.parquet").split()[1].split(",")[1] == "XOM"
+    for turn, side in enumerate(["bid", "ask"]):
+        frame[side] = [Decimal(str(price)) * (n % 5 != turn) for n, price in enumerate(frame[side])]
+    frame.to_parquet(tmp_path / "sides.parquet")
+    assert "--missing-side" in comove("read", tmp_path / "sides.parquet", check=False).stderr
+    wanted = read(tmp_path / "sides.parquet", "--missing-side", "withdrawn")
+    read(tmp_path / "sides.parquet", "--missing-side", "withdrawn", "--out", tmp_path / "own.pq")
+    unmarked = pq.read_table(tmp_path / "own.pq").replace_schema_metadata()
+    pq.write_table(unmarked, tmp_path / "as-of-0.8.0.pq", compression="zstd")
+    assert read(tmp_path / "own.pq") == read(tmp_path / "as-of-0.8.0.pq") == wanted
+
+
+def test_a_book_in_lists_gives_no_instrument(tmp_path):
+    pq.write_table(pa.table({"time": ticks(5).time, "update_id": [900, 905, 911, 920, 922],
+                             "bids": [[1.5]] * 5, "asks": [[1.6]] * 5}), tmp_path / "BTC.parquet")
+    done = comove("read", tmp_path / "BTC.parquet", check=False)
+    assert done.returncode == 1 and "lists or records" in done.stderr
+
+
+def test_a_footer_that_counts_rows_and_lists_none_is_empty(tmp_path):
+    ticks(60).to_parquet(tmp_path / "a.parquet")
+    pq.write_metadata(pa.table(ticks()).schema, footer := tmp_path / "_common_metadata")
+    footer.write_bytes(footer.read_bytes().replace(b"\x16\x00\x19\x0c", b"\x16\x78\x19\x0c", 1))
+    assert pq.read_metadata(footer).num_rows == 60
+    assert read(tmp_path) == read(tmp_path / "a.parquet")
+
+
+def test_files_that_were_joined_are_refused(tmp_path):
+    ticks().to_parquet(tmp_path / "a.parquet")
+    piped = subprocess.run([BINARY, "read", "-"], input=(tmp_path / "a.parquet").read_bytes() * 2,
+                           capture_output=True)
+    assert piped.returncode == 1 and b"joined end to end" in piped.stderr
+
+
+@pytest.mark.parametrize("name", ["wide with no name", "two levels"])
+def test_a_frame_is_known_without_the_notes_of_pandas(name, tmp_path):
+    FRAMES[name]().to_parquet(tmp_path / "frame")
+    pq.write_table(pq.read_table(tmp_path / "frame").replace_schema_metadata(), tmp_path / "copy")
+    assert read(tmp_path / "copy", "--step", 86400) == read(tmp_path / "frame", "--step", 86400)
+
+
+def test_a_table_beside_its_csv_is_read_once_or_refused(tmp_path):
+    ticks().to_csv(tmp_path / "day.csv", index=False)
+    wanted = read(tmp_path)
+    ticks().to_parquet(tmp_path / "day.parquet")
+    read(tmp_path / "day.csv", "--out", tmp_path / "own.parquet")
+    assert read(tmp_path) == wanted
+    ticks().assign(time=lambda f: f.time.dt.floor("ms")).to_parquet(tmp_path / "day.parquet")
+    assert "one may be made from the other" in comove("read", tmp_path, check=False).stderr
+    (tmp_path / "day.parquet").unlink()
+    ticks().to_parquet(tmp_path / "table", partition_cols=["symbol"])
+    assert "both have the same quotes" in comove("read", tmp_path, check=False).stderr
 
 
 def test_periods_are_not_taken_for_numbers(tmp_path):

@@ -148,3 +148,12 @@ def test_a_fed_file_resumes_under_its_schema_and_a_follower_obeys_it(tmp_path: P
         stored = cluster.run("export", "quotes").stdout.splitlines()[1:]
     right = read(tmp_path, text(header, HOURLY), "--step", 3600).stdout.splitlines()[1:]
     assert [row.rsplit(",", 1)[0] for row in stored] == right
+
+
+def test_a_schema_keeps_the_check_for_an_added_date_until_a_person_answers(tmp_path: Path) -> None:
+    sound = "date,time,symbol,price\n2025-03-10,2025-03-10 09:30:00,A,1\n"
+    added = "date,time,symbol,price\n2025-03-11,2026-01-07 09:30:00,A,1\n"
+    schema = schema_of(tmp_path, sound)
+    assert "all have one date" in read(tmp_path, added, *schema).stderr
+    assert read(tmp_path, added, *schema, "--time-column", "time").returncode == 0
+    assert read(tmp_path, added, *schema_of(tmp_path, added, "--time-column", "time")).returncode == 0

@@ -130,6 +130,15 @@ def hourly(pairs, later, heading="time"):
             "B.csv": text(f"{heading},close", rows(1, later, 1))}
 
 
+def test_a_schema_keeps_the_check_for_late_bars_until_a_person_answers(tmp_path):
+    late = save(tmp_path / "late", hourly(list(walks(80)), 0))
+    flags = ["--step", 3600, "--schema", schema := tmp_path / "schema.toml"]
+    comove("describe", late / "A.csv", "--step", 3600, "--out", schema)
+    assert "are all 3600 s after" in comove("read", late, *flags, check=False).stderr
+    comove("describe", late, "--step", 3600, "--bar-seconds", 3600, "--out", schema)
+    comove("read", late, *flags)
+
+
 def test_bars_stamped_with_their_end_beside_others_are_found_by_their_moves(tmp_path):
     pairs, flags = list(walks(80)), ["--step", 3600]
     said = comove("read", save(tmp_path, hourly(pairs, 0)), *flags, check=False).stderr

@@ -14,17 +14,8 @@ namespace {
 
 /// Beside its quotes, a folder often has a description of them: one JSON document, on one line or
 /// on many.
-std::vector<std::string> named_columns(const Schema& schema) {
-  std::vector<std::string> names{schema.symbol_column, schema.venue_column, schema.date_column,
-                                 schema.time_column};
-  for (const std::string& filter : schema.where)
-    names.push_back(filter.substr(0, filter.find('=')));
-  std::erase(names, "");
-  return names;
-}
-
 bool holds_messages(std::string_view start, const Input& input) {
-  if (!is_json_lines(start)) return false;
+  if (input.types() != nullptr || !is_json_lines(start)) return false;
   const std::size_t end = std::min(start.find('\n', start.find('{')), start.size());
   const std::string_view first = start.substr(0, end);
   if (first.find_last_of("{[,") == first.find_last_not_of(" \t\r")) return false;
@@ -38,9 +29,7 @@ BlockReader::BlockReader(const std::filesystem::path& path, const ReadOptions& o
     : path_(path),
       options_(options),
       report_(report),
-      input_(
-          path, [&report](const std::string& what) { report.skip(Skip::kMember, 1, what); },
-          named_columns(options)) {}
+      input_(path, [&report](const std::string& what) { report.skip(Skip::kMember, 1, what); }) {}
 
 std::optional<Block> BlockReader::next(std::string buffer) {
   if (!file_ended_) {
@@ -66,6 +55,13 @@ void BlockReader::check_split_list() const {
 
 std::optional<Block> BlockReader::open_file(std::string& buffer) {
   const std::string& name = input_.name();
+  const auto note_copy = [&](const std::string& original) {
+    report_.note(fmt::format("{} repeats {}, whose rows are read once", name, original));
+  };
+  if (const auto copy = options_.copies.find({++files_, name}); copy != options_.copies.end()) {
+    note_copy(copy->second);
+    return std::nullopt;
+  }
   if (is_lobster_book(name)) {
     if (!input_.is_member()) {
       throw Error("{}: a LOBSTER book has no times; give its message file, or their folder", name);
@@ -95,13 +91,18 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     json_->describe(options);
   }
   const std::string_view start = without_byte_order_mark(buffer);
-  const auto header = find_header(name, start, options);
+  const TableTypes* types = input_.types();
+  if (types != nullptr) options.separator = ',';
+  auto header = find_header(name, start, options);
   if (!header) {
     // A folder or an archive often holds a README, checksums or a list of names beside its data.
     const std::string why = fmt::format("{}: {}", name, why_no_header(start, options));
-    if (!input_.is_member() || has_rows_of_prices(start, options)) throw Error("{}", why);
+    const bool is_split_list = lists_splits(name, start, options);
+    if (!input_.is_member() || has_rows_of_prices(start, options, types && !is_split_list)) {
+      throw Error("{}", why);
+    }
     if (options.jumps != JumpRule::kKeep && options.prices != PriceKind::kAdjusted &&
-        options.splits.empty() && lists_splits(name, start, options)) {
+        options.splits.empty() && is_split_list) {
       split_list_ = name;
     }
     check_split_list();
@@ -109,7 +110,9 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
     report_.skip(Skip::kFile, 1, why);
     return std::nullopt;
   }
+  if (types != nullptr) header->types = *types;
   Layout layout = describe_table(name, input_.is_member(), *header, options);
+  layout.number = files_;
   has_unadjusted_ |= !layout.is_adjusted();
   check_split_list();
   if (layout.schema.has_daily_ids && input_.is_member() && std::filesystem::exists(path_)) {
@@ -121,7 +124,7 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   std::uint64_t lines = header->lines;
   if (const auto copy = input_.is_member() ? copies_.take(*layout_, buffer, file_ended_, options)
                                            : std::nullopt) {
-    report_.note(fmt::format("{} repeats {}, whose rows are read once", name, copy->of));
+    note_copy(copy->of);
     if (!copy->lines) {
       file_ended_ = true;
       return std::nullopt;
@@ -257,8 +260,7 @@ void BlockReader::judge_last_row(std::string& text) {
   if (looks_cut(*layout_, before, row, options_) ||
       is_being_written(is_redirected ? "/dev/stdin" : input_.name()) || has_grown()) {
     report_.skip(Skip::kUnfinished, 1, fmt::format("{}: {}", input_.name(), shown(row)));
-    const bool has_whole_time =
-        !last.quotes.empty() && layout_->time + 1 != layout_->headings.size();
+    const bool has_whole_time = !last.quotes.empty() && layout_->time + 1 != layout_->width();
     hold_from(has_whole_time ? last.quotes.back().time : last_time_in(before));
     text.resize(whole);
   } else if (!last.quotes.empty()) {

@@ -55,6 +55,7 @@ class BlockReader {
   const ReadOptions& options_;
   ReadReport& report_;
   Input input_;
+  std::uint64_t files_ = 0;
   Copies copies_;
   std::shared_ptr<const Layout> layout_;
   bool file_ended_ = true;

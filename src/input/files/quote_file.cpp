@@ -167,11 +167,16 @@ std::unique_ptr<QuoteFile> open_quote_file(const fs::path& path, const ReadOptio
   try {
     return std::make_unique<OrderedFile>(path, options);
   } catch (const UnclearDate&) {
-    if (!can_reread(path)) throw;
+    if (!can_reread(path) || options.date_order != DateOrder::kUnknown) throw;
     ReadOptions settled = options;
     settled.date_order = find_date_order(path, options);
     if (settled.date_order == DateOrder::kUnknown) throw;
-    return std::make_unique<OrderedFile>(path, settled);
+    return open_quote_file(path, settled);
+  } catch (const RepeatedFiles& repeated) {
+    if (!can_reread(path) || !options.copies.empty()) throw;
+    ReadOptions settled = options;
+    settled.copies = repeated.copies;
+    return open_quote_file(path, settled);
   }
 }
 

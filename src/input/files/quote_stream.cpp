@@ -173,7 +173,7 @@ class QuoteStream::Reader {
     const std::string_view text = without_byte_order_mark(text_);
     std::size_t lines = 0;
     for (std::size_t end = text.find('\n'); end != text.npos; end = text.find('\n', end + 1)) {
-      const auto header = find_header(name_, text.substr(0, end + 1), options_);
+      auto header = find_header(name_, text.substr(0, end + 1), options_);
       if (header && !header->sample.empty()) {
         layout_ = describe_table(name_, false, *header, options_);
         if (json_) layout_->row_lines = json_->lines();

@@ -89,6 +89,10 @@ struct ReadOptions : Schema {
   /// Set by the readers: a pass has checked the input already, or its rows are a stream's.
   bool is_checked = false;
   bool is_followed = false;
+  /// Set by them too: the files, by number and name, that an earlier pass has found to be copies,
+  /// and of which.
+  using Copies = std::map<std::pair<std::uint64_t, std::string>, std::string>;
+  Copies copies;
   /// The most quotes to hold, in MiB. Beyond it, sorting uses the temporary folder.
   std::uint32_t memory_mib = 1024;
   /// Parsing threads, or 0 for one a core, up to 8.
@@ -103,6 +107,8 @@ struct ReadOptions : Schema {
   };
   std::function<void(const Progress&)> on_progress;
 
+  bool trusts_dates() const { return is_saved ? has_own_dates : !time_column.empty(); }
+  bool trusts_stamps() const { return is_saved ? has_aligned_bars : bar_seconds.has_value(); }
   /// kKeep alone takes every price as it is written.
   bool reads_splits() const { return jumps != JumpRule::kKeep || prices || !splits.empty(); }
   /// A split changes the prices before it, so none is handed out early where splits are expected.

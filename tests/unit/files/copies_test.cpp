@@ -1,6 +1,8 @@
 /// A folder gives each row once, however many of its files hold it.
 #include <fmt/format.h>
 
+#include <random>
+
 #include "fixture.hpp"
 
 namespace comove {
@@ -34,6 +36,45 @@ TEST_F(Copies, AnArchiveBesideItsOwnFilesAddsWhatTheyLack) {
 TEST_F(Copies, FilesThatOnlyBeginAlikeAreBothRead) {
   write("days/a.csv", table(1) + "1739284300,A,100\n");
   EXPECT_EQ(read(write("days/b.csv", table(3)).parent_path()).size(), 5);
+}
+
+/// The rows of table() from `first` on, newest first and under other headings.
+std::string other_form(int first, int end) {
+  std::string text = "last;ticker;time\n";
+  for (int i = end; i-- > first;) {
+    text += fmt::format("100,{}5;A;{}000\n", i % 10, 1'739'284'200 + i);
+  }
+  return text;
+}
+
+TEST_F(Copies, TheSameQuotesInAnotherFormAndOrderAreReadOnce) {
+  for (const int rows : {30, 150'000}) {
+    write("days/a.csv", table(rows));
+    EXPECT_EQ(read(write("days/b.csv", other_form(0, rows)).parent_path()).size(), rows);
+    EXPECT_THAT(report.notes, testing::Contains(testing::HasSubstr("b.csv repeats")));
+  }
+}
+
+TEST_F(Copies, FilesThatShareAStretchOfTicksNeedAChoice) {
+  for (const auto& [first, end] : {std::pair{500, 600}, {140'000, 160'000}}) {
+    write("days/a.csv", table(150'000));
+    const auto days = write("days/b.csv", other_form(first, end)).parent_path();
+    options.repeats = RepeatRule::kAsk;
+    EXPECT_THAT(error_of(days), testing::HasSubstr("both have the same quotes"));
+    options.repeats = RepeatRule::kLast;
+    EXPECT_EQ(read(days).size(), 150'000 + end - first);
+  }
+}
+
+TEST_F(Copies, PiecesWhoseTradesAreAlikeByChanceAreAllRead) {
+  std::mt19937 dice{1};
+  std::array<std::string, 3> pieces;
+  pieces.fill("ts,symbol,price\n");
+  for (int i = 0; i < 30'000; ++i) {
+    pieces.at(dice() % 3) += fmt::format("{},A,100.0{}\n", 1'739'284'200 + i / 40, dice() % 2);
+  }
+  for (int i = 0; i < 3; ++i) write(fmt::format("days/part-{}.csv", i), pieces.at(i));
+  EXPECT_EQ(read(folder / "days").size(), 30'000);
 }
 
 TEST_F(Copies, EqualTextUnderTwoSymbolsNamesIsNoCopy) {

@@ -63,6 +63,27 @@ class FileSplits : public FileTest {
   }
 };
 
+TEST_F(FileSplits, ATablesTimesInUtcAreDatedAsBarsAre) {
+  options.splits = write("splits.csv", "symbol,date,ratio\nA,2025-04-01T15:00Z,2\n");
+  EXPECT_THAT([&] { read_split_table(options); }, ThrowsMessage<Error>(HasSubstr("--zone")));
+  options.zone = "Asia/Tokyo";
+  EXPECT_THAT(named(read_split_table(options).splits), ElementsAre("A 04-02 2:1"));
+  options.zone = "";
+  options.next_day_from = 15;
+  EXPECT_THAT(named(read_split_table(options).splits), ElementsAre("A 04-02 2:1"));
+}
+
+TEST_F(FileSplits, EveryTableOfAnArchiveCounts) {
+  Members members{{"README", "Splits, as of 2025.\n"},
+                  {"2024.csv", "symbol,date,ratio\nA,2024-04-01,2\n"},
+                  {"symbol=B/part-0.csv", "date,ratio\n2025-05-01,3\n"}};
+  options.splits = pack("splits.zip", members);
+  EXPECT_THAT(named(read_split_table(options).splits), ElementsAre("A 04-01 2:1", "B 05-01 3:1"));
+  members.emplace_back("odd.csv", "name,day,times\nC,2025-06-02,4\n");
+  options.splits = pack("splits.zip", members);
+  EXPECT_THAT([&] { read_split_table(options); }, ThrowsMessage<Error>(HasSubstr("odd.csv")));
+}
+
 TEST_F(FileSplits, AStatedOneCountsInEveryLayout) {
   expect_split("date,symbol,bid,ask,split\n2024-03-05,A,150,151,1\n2024-03-06,A,100,101,1.5\n");
   expect_split(

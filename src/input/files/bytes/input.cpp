@@ -9,7 +9,6 @@
 #include <cerrno>
 #include <cstring>
 #include <exception>
-#include <set>
 #include <utility>
 
 #include "base/error.hpp"
@@ -26,72 +25,6 @@ namespace fs = std::filesystem;
 constexpr std::size_t kReadBytes = 256 << 10;
 /// An archive can hold itself.
 constexpr std::size_t kMaxNesting = 8;
-
-bool is_hidden(const fs::path& path) { return path.filename().native().starts_with('.'); }
-
-/// Delta, Hudi and Iceberg keep files whose rows have been removed, and only their logs say which.
-void refuse_managed_table(const fs::path& path) {
-  const std::string name = path.filename();
-  const bool is_iceberg =
-      name.ends_with(".metadata.json") && path.parent_path().filename() == "metadata";
-  if (name != "_delta_log" && name != ".hoodie" && !is_iceberg) return;
-  throw Error(
-      "{}: belongs to a table whose files may hold removed rows; export it as plain Parquet",
-      path.string());
-}
-
-/// As in a store of contents, where only links say what a file holds.
-bool is_named_by_hash(const fs::path& path) {
-  constexpr std::size_t kLeastDigits = 16;
-  const std::string stem = path.stem();
-  return stem.find_first_not_of("0123456789abcdef") == std::string::npos &&
-         stem.find_first_of("abcdef") != std::string::npos &&
-         stem.find_first_of("0123456789") != std::string::npos &&
-         (!path.has_extension() || stem.size() >= kLeastDigits);
-}
-
-std::vector<fs::path> files_below(const fs::path& top, const Input::LeftOut& left_out) {
-  std::vector<fs::path> files;
-  std::set<fs::path> entered;
-  // Linked folders come last, so that a folder which is also there by itself keeps its own name.
-  std::set<std::pair<bool, fs::path>> folders{{false, top}};
-  while (!folders.empty()) {
-    const auto [is_linked, folder] = folders.extract(folders.begin()).value();
-    if (!entered.insert(fs::canonical(folder)).second) {
-      left_out(folder.string() + ": leads to a folder that is read already");
-      continue;
-    }
-    for (const fs::path& path : std::set<fs::path>(fs::directory_iterator{folder}, {})) {
-      std::error_code failure;
-      const fs::file_status target = fs::status(path, failure);
-      refuse_managed_table(path);
-      if (is_hidden(path)) {
-        left_out(path.string() + ": is hidden");
-      } else if (path.filename() == "_temporary") {
-        left_out(path.string() + ": holds what a job has not finished");
-      } else if (fs::is_directory(target)) {
-        folders.emplace(is_linked || fs::is_symlink(path), path);
-      } else if (fs::is_regular_file(target)) {
-        files.push_back(path);
-      } else {
-        left_out(path.string() + ": " + (failure ? failure.message() : "is not a regular file"));
-      }
-    }
-  }
-  std::set<fs::path> own;
-  std::set<fs::path> linked;
-  for (const fs::path& file : files)
-    (fs::is_symlink(file) ? linked : own).insert(fs::canonical(file));
-  std::erase_if(files, [&](const fs::path& file) {
-    const fs::path target = fs::canonical(file);
-    const bool is_alias = own.contains(target) && linked.contains(target) &&
-                          fs::is_symlink(file) != is_named_by_hash(target);
-    if (is_alias) left_out(file.string() + ": leads to a file that is read already");
-    return is_alias;
-  });
-  std::ranges::sort(files);
-  return files;
-}
 
 /// A file or standard input, a block at a time.
 class StoredFile {
@@ -143,7 +76,7 @@ class Input::Layer {
     open();
   }
 
-  bool next_entry(const LeftOut& left_out, std::span<const std::string> named_columns) {
+  bool next_entry(const LeftOut& left_out) {
     archive_entry* entry = nullptr;
     for (finish_entry();
          !is_plain() && check(archive_read_next_header(archive_.get(), &entry)) != ARCHIVE_EOF;
@@ -152,15 +85,16 @@ class Input::Layer {
       entry_ = path != nullptr ? path : "?";
       ++entries_;
       entry_ended_ = false;
+      const std::string_view why = why_left_out(name_, entry_);
       if (archive_entry_filetype(entry) == AE_IFDIR) continue;
       const bool is_file =
           archive_entry_filetype(entry) == AE_IFREG && archive_entry_hardlink(entry) == nullptr;
-      if (is_file && !is_hidden(entry_)) {
-        open_entry(named_columns);
+      if (is_file && why.empty()) {
+        open_entry();
         return true;
       }
       left_out(fmt::format("{}/{}: {}", name_, entry_,
-                           is_file ? "is hidden" : "is a link or the like; unpack the archive"));
+                           is_file ? why : "is a link or the like; unpack the archive"));
     }
     check_end();
     if (entries_ == 0) left_out(name_ + ": is empty");
@@ -173,6 +107,7 @@ class Input::Layer {
   bool is_innermost() const { return is_plain() && !decompressor_; }
   bool is_plain() const { return plain_; }
   const std::string& name() const { return name_; }
+  const TableTypes* types() const { return decompressor_ ? decompressor_->types() : nullptr; }
   std::uint64_t bytes_read() const {
     if (!is_read_in_place_) return archive_filter_bytes(archive_.get(), -1);
     return static_cast<std::uint64_t>(decompressor_->share_read().value_or(0) * file_bytes_);
@@ -192,7 +127,7 @@ class Input::Layer {
     check(archive_read_open(archive_.get(), this, nullptr, &read_source, nullptr));
   }
 
-  void open_entry(std::span<const std::string> named_columns) {
+  void open_entry() {
     plain_ = archive_format(archive_.get()) == ARCHIVE_FORMAT_RAW;
     peeked_ = plain_ ? read_stored() : std::string_view{};
     const auto source = [this] { return read_stored(); };
@@ -203,8 +138,7 @@ class Input::Layer {
     } else if (is_parquet(peeked_)) {
       is_read_in_place_ = !path_.empty() && archive_filter_count(archive_.get()) == 1;
       if (is_read_in_place_) file_bytes_ = static_cast<double>(fs::file_size(path_));
-      decompressor_ = is_read_in_place_ ? open_parquet(name_, path_, named_columns)
-                                        : open_parquet(name_, source, named_columns);
+      decompressor_ = is_read_in_place_ ? open_parquet(name_, path_) : open_parquet(name_, source);
     }
   }
 
@@ -361,9 +295,8 @@ class Input::Layer {
   std::unique_ptr<Decompressor> decompressor_;
 };
 
-Input::Input(const fs::path& path, LeftOut left_out, std::vector<std::string> named_columns)
+Input::Input(const fs::path& path, LeftOut left_out)
     : left_out_(left_out ? std::move(left_out) : [](const std::string&) {}),
-      named_columns_(std::move(named_columns)),
       is_folder_(fs::is_directory(path)) {
   paths_ = is_folder_ ? files_below(path, left_out_) : std::vector{path};
   for (const fs::path& file : paths_) {
@@ -379,7 +312,7 @@ bool Input::next_file() {
       layers_.push_back(std::make_unique<Layer>(paths_[next_path_++]));
     }
     Layer& layer = *layers_.back();
-    if (!layer.next_entry(left_out_, named_columns_)) {
+    if (!layer.next_entry(left_out_)) {
       bytes_finished_ += layers_.size() == 1 ? layer.bytes_read() : 0;
       layers_.pop_back();
     } else if (layer.is_innermost()) {
@@ -397,6 +330,10 @@ const std::string& Input::name() const { return layers_.back()->name(); }
 
 bool Input::is_member() const {
   return is_folder_ || !std::ranges::all_of(layers_, &Layer::is_plain);
+}
+
+const TableTypes* Input::types() const {
+  return layers_.size() > 1 ? layers_[layers_.size() - 2]->types() : nullptr;
 }
 
 std::string_view Input::read() { return layers_.back()->read(); }

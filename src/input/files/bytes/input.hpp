@@ -2,12 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "files/bytes/members.hpp"
+#include "files/bytes/table_types.hpp"
 
 namespace comove {
 
@@ -19,13 +21,7 @@ namespace comove {
 /// followed. Every failure is an Error that names the file.
 class Input {
  public:
-  /// Is told of each member that gives no file, with its name and the cause. May be empty.
-  using LeftOut = std::function<void(const std::string& what)>;
-
-  /// A folder KEY=VALUE above a Parquet file is a column of it if KEY heads symbols or venues, or
-  /// is among `named_columns`.
-  explicit Input(const std::filesystem::path& path, LeftOut left_out = {},
-                 std::vector<std::string> named_columns = {});
+  explicit Input(const std::filesystem::path& path, LeftOut left_out = {});
   Input(const Input&) = delete;
   Input& operator=(const Input&) = delete;
   ~Input();
@@ -39,6 +35,9 @@ class Input {
   /// Whether the current file was found in a folder or an archive.
   bool is_member() const;
 
+  /// Null unless the current file is Parquet.
+  const TableTypes* types() const;
+
   /// The next bytes of the current file, valid until the next call. Empty at its end.
   std::string_view read();
 
@@ -50,7 +49,6 @@ class Input {
   class Layer;
 
   LeftOut left_out_;
-  std::vector<std::string> named_columns_;
   std::vector<std::filesystem::path> paths_;
   std::size_t next_path_ = 0;
   bool is_folder_ = false;

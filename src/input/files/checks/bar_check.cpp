@@ -69,7 +69,7 @@ bool BarCheck::take(const Quote& bar, Census& census) {
                     shown(census.name_of(bar.symbol)), in_utc(bar.time), last.price, price));
   }
   if (kind == RowKind::kDailyBar) take_date(last, bar, census);
-  if (kind != RowKind::kTickOrBar && !options_.bar_seconds) shifts_.take(bar, price);
+  if (kind != RowKind::kTickOrBar && !options_.trusts_stamps()) shifts_.take(bar, price);
   if (kind == RowKind::kDailyBar && !options_.next_day_from) check_hour(last, bar, census);
   last = {bar.time, price, last.held};
   return true;

@@ -92,6 +92,7 @@ void Census::take(const Layout& layout, Batch& batch) {
         "--jumps keep leaves them out",
         layout.file);
   }
+  shared_quotes_.add(layout, batch);
   for (ShareSplit& split : batch.split_rows) add_split(std::move(split));
   if (batch.eve && file_.eve.empty()) {
     file_.eve = fmt::format("{}: {}", place(layout, batch.eve->first), batch.eve->second);
@@ -225,6 +226,10 @@ void Census::renumber(const Layout& layout, Batch& batch) {
       health.faults.set(fault);
     }
   }
+  std::vector<SymbolId> symbols;
+  symbols.reserve(ids.size());
+  for (const SymbolId id : ids) symbols.push_back(symbol_of_[index(id)]);
+  mixed_folders_.add(layout, batch, symbols);
   for (Quote& quote : batch.quotes) quote.symbol = ids[index(quote.symbol)];
   report_.symbols = symbols_.size();
   count_bars(layout, batch, ids);
@@ -343,8 +348,11 @@ Duration Census::bar_delay() const {
 void Census::finish() {
   check_doubts();
   check_file();
+  shared_quotes_.check_copies();
   check_sides();
   named_files_.check();
+  mixed_folders_.check(symbols_);
+  if (options_.repeats == RepeatRule::kAsk) shared_quotes_.check_overlaps();
   if (!unordered_file_.empty() && !runs_forward_ && !options_.in_order) {
     throw Error(
         "{}: a symbol has two prices at one time, and the rows do not show which is the later; "

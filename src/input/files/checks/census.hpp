@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "files/checks/mixed_folders.hpp"
 #include "files/checks/named_files.hpp"
+#include "files/checks/shared_quotes.hpp"
 #include "files/read/batch.hpp"
 
 namespace comove {
@@ -141,6 +143,8 @@ class Census {
   absl::flat_hash_map<std::string, SymbolId> symbol_ids_;
   absl::flat_hash_map<std::string, SymbolId> listing_ids_;
   NamedFiles named_files_;
+  SharedQuotes shared_quotes_;
+  MixedFolders mixed_folders_;
   /// The day of the ids that are unique only within one.
   std::optional<std::chrono::sys_days> ids_day_;
 

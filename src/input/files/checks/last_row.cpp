@@ -67,7 +67,7 @@ bool is_being_written(const std::filesystem::path& path) {
 
 std::optional<std::string> last_ratio(const Layout& layout, std::string_view row) {
   const bool ends_in_ratio = std::ranges::any_of(layout.series, [&](const Layout::Series& series) {
-    return series.split == layout.headings.size() - 1 && !series.is_adjusted;
+    return series.split == layout.width() - 1 && !series.is_adjusted;
   });
   CsvRows cells{row, layout.separator};
   return ends_in_ratio && cells.next() ? std::optional{cells.row().back()} : std::nullopt;
@@ -76,7 +76,7 @@ std::optional<std::string> last_ratio(const Layout& layout, std::string_view row
 bool looks_cut(const Layout& layout, std::string_view before, std::string_view row,
                const ReadOptions& options) {
   const Batch last = parse_batch(layout, row, options, BatchOrder::kAsWritten);
-  const std::size_t column = layout.headings.size() - 1;
+  const std::size_t column = layout.width() - 1;
   const bool ends_in_ratio = last_ratio(layout, row).has_value();
   if (ends_in_ratio && row.ends_with('.')) return true;
   if (last.quotes.empty()) {

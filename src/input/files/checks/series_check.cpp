@@ -61,8 +61,7 @@ struct Split {
   Split(const Layout& layout, std::span<const Reading> rows, std::size_t column) {
     std::map<std::string_view, Kind> kinds;
     const auto level = column == layout.venue ? &Reading::written : &Reading::joined;
-    const std::string key =
-        column < layout.headings.size() ? heading_key(layout.headings[column]) : "";
+    const std::string key = column < layout.width() ? heading_key(layout.headings[column]) : "";
     const bool is_volume = is_among(key, {headings::kSideVolume});
     std::size_t most = 0;
     const Reading* previous = rows.data();
@@ -229,7 +228,7 @@ std::optional<Misreading> find_mixed_series(const Layout& layout, const Batch& b
                                             std::string_view text,
                                             std::span<const std::size_t> starts) {
   // The stretch between two restarts is judged as one more column, after the last.
-  const std::size_t stretch = layout.headings.size();
+  const std::size_t stretch = layout.width();
   std::vector<std::size_t> columns = layout.unread;
   if (!batch.restarts.empty()) columns.push_back(stretch);
   if (columns.empty()) return std::nullopt;

@@ -13,7 +13,10 @@
 #include "base/error.hpp"
 #include "files/bytes/csv.hpp"
 #include "files/bytes/input.hpp"
+#include "files/read/bar_times.hpp"
+#include "files/read/header.hpp"
 #include "files/read/headings.hpp"
+#include "files/read/partitions.hpp"
 #include "files/read/price_text.hpp"
 #include "files/read/time_text.hpp"
 #include "market/splits.hpp"
@@ -72,23 +75,77 @@ std::optional<Columns> find_columns(const Row& keys) {
   return Columns{*symbol, *date, *shares, per};
 }
 
-SplitTable read_rows(CsvRows& rows, const Columns& columns, char decimal_mark,
-                     const ReadOptions& options) try {
-  const bool is_daily = options.step >= 24h;
-  TimeStyle style{.date_order = options.date_order};
-  if (!is_daily && !options.zone.empty()) style.zone = parse_zone(options.zone);
+/// An archive may hold a README beside its tables.
+bool has_dated_row(std::string_view text) {
+  return std::ranges::any_of(kSeparators, [&](char separator) {
+    for (CsvRows rows{text, separator}; rows.next();) {
+      if (rows.cells().size() > 1 && std::ranges::any_of(rows.cells(), is_value)) return true;
+    }
+    return false;
+  });
+}
+
+/// Adds up the rows of the files that --splits names.
+class TableReader {
+ public:
+  explicit TableReader(const ReadOptions& options) : options_(options) {}
+
+  /// False if the text has no such headings.
+  bool read(const std::string& file, std::string_view text);
+  SplitTable take() { return std::move(table_); }
+
+ private:
+  void read_rows(const std::string& file, CsvRows& rows, const Row& keys, const Row& path_cells,
+                 const Columns& columns, char decimal_mark);
+
+  const ReadOptions& options_;
+  std::map<std::pair<std::string, UnixNanos>, double> seen_;
+  SplitTable table_;
+};
+
+bool TableReader::read(const std::string& file, std::string_view text) {
+  Row path_keys;
+  Row path_cells;
+  for (const auto& [key, value] : partitions_of(file)) {
+    path_keys.push_back(heading_key(key));
+    path_cells.push_back(value);
+  }
+  for (const char separator : kSeparators) {
+    CsvRows rows{without_byte_order_mark(text), separator};
+    while (rows.next() && rows.line() <= kMaxTitleRows) {
+      Row keys = keys_of(rows.row());
+      std::optional<Columns> columns = find_columns(keys);
+      keys.insert(keys.end(), path_keys.begin(), path_keys.end());
+      if (!columns) columns = find_columns(keys);
+      if (!columns) continue;
+      read_rows(file, rows, keys, path_cells, *columns, separator == ';' ? ',' : '.');
+      return true;
+    }
+  }
+  return false;
+}
+
+/// A split is dated as a bar with its time would be.
+void TableReader::read_rows(const std::string& file, CsvRows& rows, const Row& keys,
+                            const Row& path_cells, const Columns& columns, char decimal_mark) try {
+  const bool is_daily = options_.step >= 24h;
+  const auto zone = options_.zone.empty() ? std::nullopt : std::optional{parse_zone(options_.zone)};
+  const DailyCalendar calendar = options_.bar_seconds == 0
+                                     ? DailyCalendar{.is_final = true}
+                                     : DailyCalendar{zone, options_.next_day_from};
+  const TimeStyle style{.zone = is_daily ? std::nullopt : zone, .date_order = options_.date_order};
   TimeParser times{style};
-  std::map<std::pair<std::string, UnixNanos>, double> seen;
-  SplitTable table;
+  const std::size_t width = keys.size() - path_cells.size();
   while (rows.next()) {
     const auto cell = [&](std::size_t column) {
+      if (column >= width) return path_cells[column - width];
       if (column >= rows.cells().size()) throw Error("the row lacks a cell; is it cut short?");
       return std::string{rows.cells()[column]};
     };
     const std::string ratio = cell(columns.shares) + (columns.per ? ":" + cell(*columns.per) : "");
     std::optional<ShareSplit> split = parse_ratio(ratio, decimal_mark);
     if (!split) {
-      if (!cell(columns.symbol).empty()) table.without_ratio.push_back(rows.line());
+      if (!cell(columns.symbol).empty()) table_.without_ratio.push_back(rows.line());
       continue;
     }
     const std::optional<UnixNanos> time = times.parse(cell(columns.date));
@@ -98,18 +155,20 @@ SplitTable read_rows(CsvRows& rows, const Columns& columns, char decimal_mark,
     }
     if (*time < kEarliestRealTime) continue;
     split->symbol = without_apostrophe(cell(columns.symbol));
-    const UnixNanos written = *time + times.written_offset().value_or(0s);
-    split->time = is_daily ? std::chrono::floor<std::chrono::days>(written) : *time;
+    const Stamp stamp{*time, times.written_offset()};
+    if (const auto question = is_daily ? calendar.question(stamp, {}) : std::nullopt) {
+      throw Error("{}", *question);
+    }
+    split->time = is_daily ? std::chrono::floor<std::chrono::days>(calendar.place(stamp)) : *time;
     validate(to_wire(*split));
-    if (seen.try_emplace({split->symbol, split->time}, split->ratio()).first->second !=
+    if (seen_.try_emplace({split->symbol, split->time}, split->ratio()).first->second !=
         split->ratio()) {
       throw Error("{} has another ratio for that date above", shown(split->symbol));
     }
-    table.splits.push_back(std::move(*split));
+    table_.splits.push_back(std::move(*split));
   }
-  return table;
 } catch (const Error& error) {
-  throw Error("{}:{}: {}", options.splits, rows.line(), error.what());
+  throw Error("{}:{}: {}", file, rows.line(), error.what());
 }
 
 }  // namespace
@@ -139,22 +198,24 @@ std::optional<ShareSplit> parse_ratio(std::string_view cell, char usual_mark) {
 }
 
 SplitTable read_split_table(const ReadOptions& options) {
-  std::string text;
-  Input input{options.splits};
-  if (input.next_file()) {
+  TableReader reader{options};
+  bool has_table = false;
+  const auto lacks_headings = [](const std::string& file) {
+    return Error("{}: a table of splits needs the headings {}", file, kSplitHeadings);
+  };
+  for (Input input{options.splits}; input.next_file();) {
+    std::string text;
     for (std::string_view bytes = input.read(); !bytes.empty(); bytes = input.read()) text += bytes;
-  }
-  end_lines_with_lf(text);
-  if (!is_text(text)) throw Error("{}: {}", options.splits, kNotText);
-  for (const char separator : kSeparators) {
-    CsvRows rows{without_byte_order_mark(text), separator};
-    while (rows.next() && rows.line() <= kMaxTitleRows) {
-      if (const auto columns = find_columns(keys_of(rows.row()))) {
-        return read_rows(rows, *columns, separator == ';' ? ',' : '.', options);
-      }
+    end_lines_with_lf(text);
+    if (!is_text(text)) throw Error("{}: {}", input.name(), kNotText);
+    if (reader.read(input.name(), text)) {
+      has_table = true;
+    } else if (has_dated_row(text)) {
+      throw lacks_headings(input.name());
     }
   }
-  throw Error("{}: a table of splits needs the headings {}", options.splits, kSplitHeadings);
+  if (!has_table) throw lacks_headings(options.splits);
+  return reader.take();
 }
 
 std::string propose_row(const PriceJump& jump, const ReadOptions& options) {

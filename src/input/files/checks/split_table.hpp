@@ -21,7 +21,7 @@ struct SplitTable {
   std::vector<std::uint64_t> without_ratio;
 };
 
-/// The rows of the file `options.splits`. Throws Error.
+/// The rows of the file `options.splits`, or of all that it holds. Throws Error.
 SplitTable read_split_table(const ReadOptions& options);
 
 inline constexpr std::string_view kSplitHeadings = "symbol,date,ratio";

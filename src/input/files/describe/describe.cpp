@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/error.hpp"
@@ -22,9 +23,13 @@ Origin find_origin(const Header& header) {
            std::pair{time.size(), time} >= std::pair{kLeast.size(), kLeast};
   };
   if (header.sample.empty() || !is_nanoseconds(header.sample[0][0])) return Origin::kOther;
+  const Row headings = header.own_headings();
   const bool is_log =
-      header.headings == Row{"ts", "symbol", "bid", "ask", "version"} || header.has_split_rows();
-  if (!is_log && header.headings != Row{"ts", "symbol", "bid", "ask"}) return Origin::kOther;
+      headings == Row{"ts", "symbol", "bid", "ask", "version"} || header.has_split_rows();
+  if (!is_log &&
+      (headings != Row{"ts", "symbol", "bid", "ask"} || (header.types && !header.types->is_own))) {
+    return Origin::kOther;
+  }
   // comove leaves no side blank, and pads no price. Users also write these four
   // headings, so they need the second proof.
   const auto is_foreign = [&](std::string_view price) {
@@ -139,15 +144,35 @@ void prove_parts(Schema& schema, const Layout& layout, const Header& header) {
 void prove_price_style(Schema& schema, const Layout& layout, const Header& header) {
   if (!schema.decimal_mark)
     schema.decimal_mark = prove_decimal_mark(layout, header.sample).value_or('.');
-  // Databento has one header for both its fixed-point and its "pretty" prices.
+  if (schema.price_decimals || (!has_key(header, "bidpx00") && !has_key(header, "publisherid")))
+    return;
+  // Databento has one header for both its prices in billionths and its "pretty" ones, which may be
+  // whole. As billionths, these would be under a thousandth. Floats are, only if no price is so
+  // big.
+  const Layout::Series& series = layout.series[0];
+  const bool are_floats =
+      header.types && std::ranges::count(header.types->fractional, header.headings[series.bid]) > 0;
+  const auto any_price = [&](const auto& test) {
+    return header.any_in(series.bid, test) || header.any_in(series.ask, test);
+  };
   const auto is_pretty = [](std::string_view price) {
     return price.empty() || price.find_first_of(".,") != price.npos;
   };
-  if (!schema.price_decimals && (has_key(header, "bidpx00") || has_key(header, "publisherid")) &&
-      !header.any_in(layout.series[0].bid, is_pretty) &&
-      !header.any_in(layout.series[0].ask, is_pretty)) {
+  const auto is_large = [&](std::string_view price) { return price.size() > (are_floats ? 9 : 6); };
+  const auto is_stated = [](std::string_view price) { return price != "0"; };
+  if (!any_price(is_pretty) && (any_price(is_large) || (!are_floats && !any_price(is_stated)))) {
     schema.price_decimals = 9;
   }
+}
+
+/// Whether a price has an apostrophe that can only mark thousands.
+bool has_thousands(const Layout& layout, const Header& header) {
+  const auto proves = [](std::string_view price) {
+    return price.find('\'') != price.npos && is_number(price) && !may_be_32nds(price);
+  };
+  return std::ranges::any_of(layout.series, [&](const Layout::Series& series) {
+    return header.any_in(series.bid, proves) || header.any_in(series.ask, proves);
+  });
 }
 
 /// Words, and codes such as 600001.SH that recur as references do not.
@@ -217,12 +242,88 @@ void refuse_rows_of_times(const Header& header) {
       "other headings were joined, and belong in a folder");
 }
 
+/// Adds a column for each folder above the file that a flag names, or that a long table would read.
+/// Returns the other folders, but for those of times and of columns that the file has itself.
+std::vector<Partition> add_folders(Header& header, std::string_view file,
+                                   const ReadOptions& given) {
+  std::vector<Partition> folders = partitions_of(file);
+  const bool is_open = !given.is_saved && header.fields.empty() && given.shape != Shape::kWide;
+  const auto add_if = [&](const auto& is_read) {
+    std::erase_if(folders, [&](const Partition& folder) {
+      const auto is_same = [&](const std::string& heading) { return folder.is_headed(heading); };
+      if (std::ranges::any_of(header.headings, is_same)) return true;
+      if (!is_read(folder, heading_key(folder.key))) return folder.is_of_time();
+      header.headings.push_back(folder.key);
+      header.keys.push_back(heading_key(folder.key));
+      if (!header.fields.empty()) header.fields.emplace_back();
+      header.path_cells.push_back(folder.value);
+      for (Row& row : header.sample) row.push_back(folder.value);
+      return true;
+    });
+  };
+  add_if([&](const Partition& folder, const std::string& key) {
+    return folder.is_named_in(given) || is_among(key, {headings::kSuffix}) ||
+           (is_open && is_among(key, {headings::kSymbol}));
+  });
+  // A venue is read only beside a bid and an ask.
+  const bool has_sides = given.price_column.empty() &&
+                         (!given.bid_column.empty() || find_heading(header.keys, headings::kBid));
+  add_if([&](const Partition& /*folder*/, const std::string& key) {
+    return is_open && has_sides && is_among(key, {headings::kVenue}) &&
+           find_origin(header) != Origin::kLog && choose_shape(header, given) == Shape::kLong;
+  });
+  if (given.venue_column == "none") {
+    std::erase_if(folders, [](const Partition& folder) {
+      return is_among(heading_key(folder.key), {headings::kVenue});
+    });
+  }
+  return folders;
+}
+
+/// Lists the columns of closes that were passed over only for being empty in the sample.
+void list_unproven(Layout& layout, const Header& header, const ReadOptions& given) {
+  if (!given.price_column.empty() || (layout.is_wide && !layout.has_field_row)) return;
+  const Row& keys = layout.has_field_row ? header.fields : header.keys;
+  const std::set<FoundColumn> ignored = find_ignored(header, true, given);
+  std::map<std::string_view, std::size_t> prices;
+  for (const Layout::Series& series : layout.series) {
+    if (series.bid == series.ask)
+      prices.emplace(layout.is_wide ? series.symbol : std::string_view{}, series.bid);
+  }
+  for (std::size_t column = 0; column < keys.size(); ++column) {
+    const auto read = prices.find(layout.is_wide ? header.headings[column] : std::string_view{});
+    if (read == prices.end() || ignored.contains(column) ||
+        !is_among(keys[column], {headings::kAdjusted, headings::kClose}) ||
+        header.any_in(column, has_digit)) {
+      continue;
+    }
+    const std::size_t price = read->second;
+    const bool is_better = is_among(keys[column], {headings::kAdjusted});
+    if (is_better == is_among(keys[price], {headings::kAdjusted}) ||
+        (!is_better && header.any_in(price, has_digit))) {
+      continue;
+    }
+    layout.unproven.push_back(
+        {column, is_better ? std::nullopt : std::optional{price},
+         fmt::format("the prices under {0}{2} start after the first rows, which were read by {1}; "
+                     "give --price-column {0} or {1}",
+                     shown(header.name_of_prices(column)), shown(header.name_of_prices(price)),
+                     layout.is_wide ? " of " + shown(read->first) : "")});
+  }
+}
+
 /// What can be told before any time or price is read.
 void prove_columns(Schema& schema, const Header& header, const ReadOptions& given) {
   schema.separator = header.separator;
   schema.origin = find_origin(header);
   schema.shape = choose_shape(header, schema);
   if (schema.shape == Shape::kWide) {
+    if (given.shape == Shape::kDetect && header.types && !header.types->nested.empty()) {
+      throw Error(
+          "the prices may be in {}, whose lists or records are not read; give them columns of "
+          "their own, or --layout wide if each of the headings {} is a symbol",
+          shown(header.types->nested.front()), listed(header));
+    }
     prove_wide_columns(schema, header, given);
   } else {
     prove_long_columns(schema, header, given);
@@ -257,9 +358,10 @@ std::optional<char> prove_decimal_mark(const Layout& layout, std::span<const Row
               shown(unclear));
 }
 
-Layout describe_table(std::string_view file, bool is_member, const Header& header,
+Layout describe_table(std::string_view file, bool is_member, Header& header,
                       const ReadOptions& options) try {
   refuse_rows_of_times(header);
+  std::vector<Partition> folders = add_folders(header, file, options);
   ReadOptions schema = options;
   if (!options.is_saved) prove_columns(schema, header, options);
   Layout layout = apply_schema(file, is_member, header, schema);
@@ -277,6 +379,9 @@ Layout describe_table(std::string_view file, bool is_member, const Header& heade
     if (may_be_fields) refuse_fields(layout, header);
   }
   times.choose_checks(layout);
+  layout.price_style.doubts_apostrophes = !options.decimal_mark && !has_thousands(layout, header);
+  if (options.repeats == RepeatRule::kAsk) layout.unread_folders = std::move(folders);
+  if (!options.is_saved && !options.is_followed) list_unproven(layout, header, options);
   if (layout.is_wide) {
     refuse_unread_prices(layout, header);
   } else if (layout.origin == Origin::kOther) {

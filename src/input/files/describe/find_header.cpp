@@ -11,6 +11,7 @@
 #include "files/describe/heading_rows.hpp"
 #include "files/read/columns.hpp"
 #include "files/read/file_name.hpp"
+#include "files/read/partitions.hpp"
 
 namespace comove {
 namespace {
@@ -162,11 +163,26 @@ Row first_row(std::string_view start, const ReadOptions& options) {
   return widest;
 }
 
+/// No heading marks the row if the time is in a folder's name. A job writes no titles, though.
+std::optional<Header> first_header(std::string_view start, const ReadOptions& options) {
+  const std::size_t place = start.substr(0, start.find('\n')).find_first_of(kSeparators);
+  const char separator = options.separator.value_or(place == start.npos ? ',' : start[place]);
+  CsvRows rows{start, separator};
+  if (!rows.next()) return std::nullopt;
+  return make_header(start, separator, rows, {.line = rows.line(), .headings = rows.row()});
+}
+
 }  // namespace
 
-bool has_rows_of_prices(std::string_view start, const ReadOptions& options) {
+bool has_rows_of_prices(std::string_view start, const ReadOptions& options, bool is_table) {
   const Row row = first_row(start.substr(start.find('\n') + 1), options);
-  return is_text(start) && row.size() > 1 && row[0].size() >= 8 && is_value(row[0]) &&
+  const auto may_be_time = [](const std::string& cell) {
+    return cell.size() >= 8 && is_value(cell);
+  };
+  if (is_table) {
+    return std::ranges::any_of(row, may_be_time) && std::ranges::count_if(row, has_digit) > 1;
+  }
+  return is_text(start) && row.size() > 1 && may_be_time(row[0]) &&
          std::any_of(row.begin() + 1, row.end(), is_value);
 }
 
@@ -238,6 +254,11 @@ std::optional<Header> find_header(std::string_view file, std::string_view start,
     if (usual.size() > 1 && usual.size() == first_row(start, options).size()) {
       return make_header(start, ',', CsvRows{start, ','}, {.headings = usual});
     }
+  }
+  const auto holds_time = [&](const Partition& one) { return one.is_headed(options.time_column); };
+  if (options.header.empty() && !options.time_column.empty() &&
+      std::ranges::any_of(partitions_of(file), holds_time)) {
+    return first_header(start, options);
   }
   if (options.separator) {
     auto header = find_with(file, start, *options.separator, options);

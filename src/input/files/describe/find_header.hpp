@@ -14,7 +14,8 @@ std::optional<Header> find_header(std::string_view file, std::string_view start,
                                   const ReadOptions& options);
 
 /// Whether the second line is a time and prices, so that the file must not be passed over.
-bool has_rows_of_prices(std::string_view start, const ReadOptions& options);
+/// In what surely `is_table`, the time may be in any column.
+bool has_rows_of_prices(std::string_view start, const ReadOptions& options, bool is_table);
 
 /// Whether the file is a table of dated splits, which must not be passed over either.
 bool lists_splits(std::string_view file, std::string_view start, const ReadOptions& options);

@@ -25,7 +25,11 @@ bool changes_sides(const Batch& batch) {
 
 std::optional<Misreading> Opening::find_unclear_price(std::string_view rows) {
   for (CsvRows csv{rows, layout_.separator}; !given_.decimal_mark && csv.next();) {
-    if (csv.cells().size() < layout_.headings.size() || !layout_.wants(csv.cells())) continue;
+    std::vector<std::string_view> storage;
+    if (csv.cells().size() < layout_.width() ||
+        !layout_.wants(layout_.complete(csv.cells(), storage))) {
+      continue;
+    }
     try {
       const Row row = csv.row();
       // A price that proves the other mark is a bad row.
@@ -50,7 +54,7 @@ void Opening::check(const Census& census, bool is_end) {
 
 void Opening::check_as_file(std::string_view text) const {
   const std::string& name = layout_.file;
-  const auto header = find_header(name, text, given_);
+  auto header = find_header(name, text, given_);
   if (!header) return;
   const Layout layout = describe_table(name, false, *header, given_);
   NamedFiles{}.add_words(layout);

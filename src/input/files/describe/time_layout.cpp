@@ -345,7 +345,7 @@ void TimeSample::choose_checks(Layout& layout) const {
       options_.date_pattern.empty() && !is_daily_taq(header_)) {
     check_path_date(layout, header_);
   }
-  if (options_.time_column.empty() && !seen_.took_day && !seen_.saw_absolute) {
+  if (!options_.trusts_dates() && !seen_.took_day && !seen_.saw_absolute) {
     refuse_added_date(layout, header_, stamps_);
   }
   const bool are_daily = check_calendar(layout);

@@ -171,18 +171,28 @@ void refuse_own_dates(const Header& header, std::size_t dates, std::size_t colum
       shown(name_for(header, column)), shown(name_for(header, dates)));
 }
 
-/// yfinance adds empty columns of adjusted closes beside some symbols' closes.
+/// yfinance adds empty columns of adjusted closes beside some symbols' closes. A symbol that has
+/// neither yet is read as the others are.
 void pass_over_empty_closes(Schema& schema, const Header& header) {
   if (!schema.price_column.empty() || !schema.bid_column.empty()) return;
-  std::vector<std::string> empty;
+  std::vector<std::size_t> empty;
+  std::set<std::string_view> listed;
   bool has_adjusted = false;
   for (std::size_t column = 1; column < header.headings.size(); ++column) {
-    if (!is_among(header.fields[column], {headings::kAdjusted})) continue;
-    has_adjusted |= header.any_in(column, has_digit);
-    if (!header.any_in(column, has_digit)) empty.push_back(name_for(header, column));
+    const bool is_adjusted = is_among(header.fields[column], {headings::kAdjusted});
+    if (!is_adjusted && !is_among(header.fields[column], {headings::kPrice})) continue;
+    if (header.any_in(column, has_digit)) {
+      has_adjusted |= is_adjusted;
+      listed.insert(header.headings[column]);
+    } else if (is_adjusted) {
+      empty.push_back(column);
+    }
   }
   if (has_adjusted) {
-    schema.ignored_columns.insert(schema.ignored_columns.end(), empty.begin(), empty.end());
+    for (const std::size_t column : empty) {
+      if (listed.contains(header.headings[column]))
+        schema.ignored_columns.push_back(name_for(header, column));
+    }
   } else if (!empty.empty() && std::ranges::count(header.fields, "close") != 0) {
     schema.price_column = "close";
   }

@@ -271,7 +271,10 @@ bool JsonColumns::would_be_read(const std::string& heading) const {
   return options_.shape == Shape::kWide || is_first(kSymbol, options_.symbol_column) ||
          is_first(kBid, options_.bid_column + options_.price_column) ||
          is_first(kAsk, options_.ask_column + options_.price_column) ||
-         is_first(kVenue, options_.venue_column) ||
+         is_first(kVenue, options_.venue_column) || is_first(kSuffix, "") ||
+         (!find(options_.bid_column, kBid) && is_first(kAdjusted, options_.price_column)) ||
+         (options_.reads_splits() && is_first(kSplit, "") &&
+          std::ranges::count(keys_of(options_.ignored_columns), key) == 0) ||
          (has_only_date && is_among(key, {kTime}) && !is_among(key, {kDate}));
 }
 

@@ -9,6 +9,7 @@
 
 #include "files/bytes/csv.hpp"
 #include "files/json/json_columns.hpp"
+#include "files/read/partitions.hpp"
 
 namespace comove {
 namespace {
@@ -55,7 +56,25 @@ bool is_json_lines(std::string_view start) {
 class JsonRows::Converter {
  public:
   Converter(std::string name, ReadOptions options, ReadReport& report)
-      : name_(std::move(name)), options_(std::move(options)), report_(report) {}
+      : name_(std::move(name)), options_(std::move(options)), report_(report) {
+    // No message has what a folder stands for, so those flags wait for the rows.
+    for (const Partition& folder : partitions_of(name_)) {
+      if (folder.is_headed(options_.symbol_column)) {
+        folder_flags_.symbol_column = std::exchange(options_.symbol_column, "");
+      }
+      std::erase_if(options_.where, [&](const std::string& condition) {
+        const bool is_of_folder = folder.is_headed(condition.substr(0, condition.find('=')));
+        if (is_of_folder) folder_flags_.where.push_back(condition);
+        return is_of_folder;
+      });
+    }
+  }
+
+  void describe(ReadOptions& options) const {
+    columns_->describe(options);
+    options.where = folder_flags_.where;
+    if (options.symbol_column.empty()) options.symbol_column = folder_flags_.symbol_column;
+  }
 
   void convert(std::string_view line, std::string& rows) {
     ++line_;
@@ -171,6 +190,7 @@ class JsonRows::Converter {
 
   std::string name_;
   ReadOptions options_;
+  Schema folder_flags_;
   ReadReport& report_;
   JsonFields fields_;
   JsonBody body_;
@@ -198,7 +218,7 @@ void JsonRows::convert(std::string_view lines, std::string& rows) {
 
 bool JsonRows::is_whole(std::string_view line) { return converter_->is_whole(line); }
 bool JsonRows::has_columns() const { return converter_->columns().has_value(); }
-void JsonRows::describe(ReadOptions& options) const { converter_->columns()->describe(options); }
+void JsonRows::describe(ReadOptions& options) const { converter_->describe(options); }
 std::shared_ptr<const RowLines> JsonRows::lines() const { return converter_->lines(); }
 
 }  // namespace comove

@@ -2,6 +2,7 @@
 
 #include <absl/time/time.h>
 #include <arrow/array.h>
+#include <arrow/extension_type.h>
 #include <arrow/scalar.h>
 #include <arrow/type_traits.h>
 #include <arrow/util/decimal.h>
@@ -57,16 +58,15 @@ void append_number(std::string& text, Number value) {
   }
 }
 
-CellWriter times_of(const arrow::TimestampArray& column, std::string_view heading) {
+CellWriter times_of(const arrow::TimestampArray& column, CellStyle style) {
   const auto& type = static_cast<const arrow::TimestampType&>(*column.type());
-  // That is how the plain format has them.
-  if (heading == "ts" && type.unit() == arrow::TimeUnit::NANO && type.timezone() == "UTC") {
+  if (style.is_plain && type.unit() == arrow::TimeUnit::NANO && type.timezone() == "UTC") {
     return
         [&column](std::string& text, std::int64_t row) { append_number(text, column.Value(row)); };
   }
-  const bool has_zone = !type.timezone().empty();
+  const bool has_zone = style.is_in_utc || !type.timezone().empty();
   return [&column, has_zone, per_second = ticks_a_second(type.unit()),
-          zone = has_zone ? parse_zone(type.timezone()) : absl::UTCTimeZone(),
+          zone = type.timezone().empty() ? absl::UTCTimeZone() : parse_zone(type.timezone()),
           second = std::optional<std::int64_t>(), clock = std::string(),
           offset = std::string()](std::string& text, std::int64_t row) mutable {
     const Seconds time(column.Value(row), per_second);
@@ -96,22 +96,36 @@ CellWriter clocks_of(const Column& column, arrow::TimeUnit::type unit) {
   };
 }
 
-CellWriter decimals_of(const arrow::Decimal128Array& column) {
+CellWriter decimals_of(const arrow::Decimal128Array& column, CellStyle style) {
   const int missing_places = 9 - static_cast<const arrow::DecimalType&>(*column.type()).scale();
   const auto factor = static_cast<std::int64_t>(std::pow(10, std::clamp(missing_places, 0, 18)));
-  return [&column, factor, is_price = missing_places >= 0 && missing_places <= 18](
+  return [&column, style, factor, is_price = missing_places >= 0 && missing_places <= 18](
              std::string& text, std::int64_t row) {
     const arrow::Decimal128 value(column.GetValue(row));
     const auto units = static_cast<std::int64_t>(value.low_bits());
     Price price;
     if (!is_price || value != units || __builtin_mul_overflow(units, factor, &price.nanos)) {
       text += column.FormatValue(row);
-    } else if (units == 0) {
+    } else if (units == 0 && style.is_plain) {
       text += kEmptySide;
     } else {
       append_price(text, price);
     }
   };
+}
+
+/// Zeros at the end pad a cell of fixed width. No time, symbol or price is very long, so such a
+/// cell only has to be refused if it is read, as a digit and a control character see to.
+void append_bytes(std::string& text, std::string_view bytes, bool is_known_utf8) {
+  constexpr std::size_t kMostBytes = 256;
+  const std::string_view word = bytes.substr(0, bytes.find_last_not_of('\0') + 1);
+  if (word.size() > kMostBytes) {
+    text += "over_256_bytes\x1f_";
+  } else if (word.find('\0') == word.npos && (is_known_utf8 || is_utf8(word))) {
+    append_text(text, word);
+  } else {
+    (text += "0x") += arrow::HexEncode(bytes.substr(0, kMostBytes));
+  }
 }
 
 /// Makes the writer for a column of each type.
@@ -120,30 +134,28 @@ struct Chooser {
   arrow::Status Visit(const Type& type) {  // NOLINT(readability-identifier-naming)
     using std::is_same_v;
     if constexpr (is_same_v<Type, arrow::TimestampType>) {
-      writer = times_of(as<Type>(), heading);
+      writer = times_of(as<Type>(), style);
     } else if constexpr (arrow::is_time_type<Type>::value || arrow::is_duration_type<Type>::value) {
       writer = clocks_of(as<Type>(), type.unit());
     } else if constexpr (is_same_v<Type, arrow::Decimal128Type>) {
-      writer = decimals_of(as<Type>());
+      writer = decimals_of(as<Type>(), style);
     } else if constexpr (arrow::is_integer_type<Type>::value || is_same_v<Type, arrow::FloatType> ||
                          is_same_v<Type, arrow::DoubleType>) {
       writer = [&values = as<Type>()](std::string& text, std::int64_t row) {
         append_number(text, values.Value(row));
       };
-    } else if constexpr (is_same_v<Type, arrow::BinaryType> ||
-                         is_same_v<Type, arrow::LargeBinaryType>) {
-      writer = [&values = as<Type>()](std::string& text, std::int64_t row) {
-        const std::string_view bytes = values.GetView(row);
-        if (is_utf8(bytes) && bytes.find('\0') == bytes.npos) return append_text(text, bytes);
-        (text += "0x") += arrow::HexEncode(bytes);
+    } else if constexpr (arrow::is_base_binary_type<Type>::value ||
+                         arrow::is_binary_view_like_type<Type>::value ||
+                         is_same_v<Type, arrow::FixedSizeBinaryType>) {
+      writer = [&values = as<Type>(), is_utf8 = arrow::is_string(type.id())](std::string& text,
+                                                                             std::int64_t row) {
+        append_bytes(text, values.GetView(row), is_utf8);
       };
-    } else if constexpr (arrow::is_base_binary_type<Type>::value) {
-      writer = [&values = as<Type>()](std::string& text, std::int64_t row) {
-        append_text(text, values.GetView(row));
-      };
+    } else if constexpr (is_same_v<Type, arrow::ExtensionType>) {
+      writer = cells_of(*static_cast<const arrow::ExtensionArray&>(column).storage(), style);
     } else if constexpr (is_same_v<Type, arrow::DictionaryType>) {
       const auto& codes = as<Type>();
-      writer = [&codes, word = cells_of(*codes.dictionary(), heading)](
+      writer = [&codes, word = cells_of(*codes.dictionary(), style)](
                    std::string& text, std::int64_t row) { word(text, codes.GetValueIndex(row)); };
     } else {
       writer = [&values = column](std::string& text, std::int64_t row) {
@@ -159,7 +171,7 @@ struct Chooser {
   }
 
   const arrow::Array& column;
-  std::string_view heading;
+  CellStyle style;
   CellWriter writer;
 };
 
@@ -167,9 +179,9 @@ struct Chooser {
 
 bool is_flat(const arrow::DataType& type) { return !arrow::is_nested(type.storage_id()); }
 
-CellWriter cells_of(const arrow::Array& column, std::string_view heading) {
-  Chooser chooser{column, heading};
-  check(arrow::VisitTypeInline(*column.type(), &chooser), heading);
+CellWriter cells_of(const arrow::Array& column, CellStyle style) {
+  Chooser chooser{column, style};
+  check(arrow::VisitTypeInline(*column.type(), &chooser), "a column cannot be read");
   return std::move(chooser.writer);
 }
 

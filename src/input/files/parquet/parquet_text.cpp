@@ -4,6 +4,7 @@
 #include <arrow/io/file.h>
 #include <arrow/record_batch.h>
 #include <parquet/arrow/reader.h>
+#include <parquet/exception.h>
 #include <parquet/file_reader.h>
 #include <parquet/metadata.h>
 
@@ -28,33 +29,48 @@ using Batch = std::shared_ptr<arrow::RecordBatch>;
 constexpr int kCellsInABatch = 1 << 17;
 constexpr unsigned kMostBatchesAhead = 8;
 
+/// A footer describes one file, so of two that were joined it may well fit the first. The other's
+/// start then lies after the pages that it lists.
+bool is_joined(arrow::io::ReadableFile& file, const parquet::FileMetaData& footer) {
+  constexpr std::string_view kSeam = "PAR1PAR1";
+  constexpr std::int64_t kBlockBytes = 1 << 16;
+  std::int64_t at = 0;
+  for (int group = 0; group < footer.num_row_groups(); ++group) {
+    const auto chunk = footer.RowGroup(group)->ColumnChunk(footer.num_columns() - 1);
+    at = std::max(at, chunk->data_page_offset());
+    at = std::max(at, (chunk->has_dictionary_page() ? chunk->dictionary_page_offset()
+                                                    : chunk->data_page_offset()) +
+                          chunk->total_compressed_size());
+  }
+  for (const std::int64_t end = file.GetSize().ValueOr(0) - footer.size(); at < end;
+       at += kBlockBytes) {
+    const auto block = take(file.ReadAt(at, kBlockBytes + kSeam.size()), "it cannot be read");
+    if (std::string_view{*block}.substr(0, end - at).find(kSeam) != kSeam.npos) return true;
+  }
+  return false;
+}
+
+/// Texts that recur are stored once. Written out, those of a batch could fill the memory.
+void keep_dictionaries(const parquet::FileMetaData& footer,
+                       parquet::ArrowReaderProperties& decoded) {
+  const auto group = footer.RowGroup(0);
+  for (int column = 0; column < footer.num_columns(); ++column) {
+    const auto chunk = group->ColumnChunk(column);
+    if (chunk->type() != parquet::Type::BYTE_ARRAY || !chunk->has_dictionary_page()) continue;
+    decoded.set_read_dictionary(column, true);
+  }
+}
+
 class ParquetText final : public Decompressor {
  public:
-  ParquetText(const std::string& name, arrow::Result<std::shared_ptr<arrow::io::ReadableFile>> file,
-              std::span<const std::string> named_columns)
+  ParquetText(const std::string& name, arrow::Result<std::shared_ptr<arrow::io::ReadableFile>> file)
       : name_(name),
         failure_(name + ": cannot be read as Parquet, and may be damaged or cut short") {
-    parquet::ReaderProperties stored;
-    stored.set_page_checksum_verification(true);
-    // Otherwise a whole group of rows is held, which may be the whole file.
-    stored.enable_buffered_stream();
-    parquet::arrow::FileReaderBuilder builder;
-    check(builder.Open(take(std::move(file), name), stored), failure_);
-    const auto metadata = builder.raw_reader()->metadata();
-    parquet::ArrowReaderProperties decoded(true);
-    decoded.set_pre_buffer(false);
-    decoded.set_batch_size(std::max(kCellsInABatch / std::max(metadata->num_columns(), 1), 64));
-    decoded.set_use_threads(count_cores() > kMostBatchesAhead && metadata->num_columns() < 64);
-    file_ = take(builder.properties(decoded)->Build(), failure_);
-    // A table's _metadata only lists the rows of its other files.
-    if (metadata->num_rows() == 0 || metadata->num_columns() == 0 ||
-        !metadata->RowGroup(0)->ColumnChunk(0)->file_path().empty()) {
-      return;
+    try {
+      open(take(std::move(file), name));
+    } catch (const parquet::ParquetException& error) {
+      throw Error("{}: {}", failure_, error.what());
     }
-    rows_ = metadata->num_rows();
-    batches_ = take(file_->GetRecordBatchReader(), failure_);
-    shape_ = parquet_files::shape_of(*batches_->schema(), name, named_columns);
-    if (shape_.columns.empty()) throw Error("{}: has only nested columns; flatten them", name);
   }
 
   std::string_view read() override {
@@ -76,7 +92,37 @@ class ParquetText final : public Decompressor {
     return rows_ == 0 ? 1 : static_cast<double>(rows_read_) / static_cast<double>(rows_);
   }
 
+  const TableTypes* types() const override { return &shape_.types; }
+
  private:
+  void open(const std::shared_ptr<arrow::io::ReadableFile>& file) {
+    parquet::ReaderProperties stored;
+    stored.set_page_checksum_verification(true);
+    // Otherwise a whole group of rows is held, which may be the whole file.
+    stored.enable_buffered_stream();
+    parquet::arrow::FileReaderBuilder builder;
+    check(builder.Open(file, stored), failure_);
+    const auto footer = builder.raw_reader()->metadata();
+    if (footer->num_columns() == 0) return;
+    // A table's _metadata only lists the rows of its other files.
+    const bool has_groups = footer->num_row_groups() != 0;
+    if (has_groups && !footer->RowGroup(0)->ColumnChunk(0)->file_path().empty()) return;
+    if (is_joined(*file, *footer)) {
+      throw Error("{}: is several Parquet files joined end to end; give their folder", name_);
+    }
+    if (!has_groups || footer->num_rows() == 0) return;
+    parquet::ArrowReaderProperties decoded(true);
+    decoded.set_pre_buffer(false);
+    decoded.set_batch_size(std::max(kCellsInABatch / footer->num_columns(), 64));
+    decoded.set_use_threads(count_cores() > kMostBatchesAhead && footer->num_columns() < 64);
+    keep_dictionaries(*footer, decoded);
+    file_ = take(builder.properties(decoded)->Build(), failure_);
+    rows_ = footer->num_rows();
+    batches_ = take(file_->GetRecordBatchReader(), failure_);
+    shape_ = parquet_files::shape_of(*batches_->schema(), *footer, name_);
+    if (shape_.columns.empty()) throw Error("{}: has only nested columns; flatten them", name_);
+  }
+
   /// Batches are decoded in turn, and written out side by side.
   void start_batch() {
     std::packaged_task<Batch()> decode([this, before = last_decoded_]() mutable -> Batch {
@@ -95,9 +141,9 @@ class ParquetText final : public Decompressor {
   std::string text_of(const arrow::RecordBatch& batch) const try {
     check(batch.ValidateFull(), "it is damaged");
     std::vector<std::pair<const arrow::Array*, parquet_files::CellWriter>> columns;
-    for (const int place : shape_.columns) {
+    for (const auto& [place, style] : shape_.columns) {
       const arrow::Array& column = *batch.columns()[place];
-      columns.emplace_back(&column, parquet_files::cells_of(column, batch.column_name(place)));
+      columns.emplace_back(&column, parquet_files::cells_of(column, style));
     }
     std::string text;
     text.reserve(std::size_t{16} * kCellsInABatch);
@@ -106,8 +152,7 @@ class ParquetText final : public Decompressor {
         if (column->IsValid(row)) write(text, row);
         text += ',';
       }
-      text.pop_back();
-      text += shape_.row_end;
+      text.back() = '\n';
     }
     return text;
   } catch (const Error& error) {
@@ -132,21 +177,17 @@ class ParquetText final : public Decompressor {
 bool is_parquet(std::string_view start) { return start.starts_with("PAR1\x15"); }
 
 std::unique_ptr<Decompressor> open_parquet(const std::string& name,
-                                           const std::filesystem::path& file,
-                                           std::span<const std::string> named_columns) {
-  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(file.string()),
-                                       named_columns);
+                                           const std::filesystem::path& file) {
+  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(file.string()));
 }
 
 std::unique_ptr<Decompressor> open_parquet(const std::string& name,
-                                           const std::function<std::string_view()>& source,
-                                           std::span<const std::string> named_columns) {
+                                           const std::function<std::string_view()>& source) {
   ScratchFile copy("unpack Parquet");
   for (std::string_view bytes = source(); !bytes.empty(); bytes = source()) {
     copy.append(std::as_bytes(std::span(bytes)));
   }
-  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(copy.share()),
-                                       named_columns);
+  return std::make_unique<ParquetText>(name, arrow::io::ReadableFile::Open(copy.share()));
 }
 
 }  // namespace comove

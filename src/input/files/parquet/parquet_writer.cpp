@@ -6,6 +6,7 @@
 #include <arrow/io/file.h>
 #include <arrow/table_builder.h>
 #include <arrow/util/decimal.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/writer.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@
 #include "files/bytes/csv.hpp"
 #include "files/output_file.hpp"
 #include "files/parquet/outcome.hpp"
+#include "files/parquet/table_shape.hpp"
 #include "files/read/price_text.hpp"
 
 namespace comove {
@@ -96,7 +98,8 @@ class ParquetFile final : public TableFile {
       fields.push_back(arrow::field(std::string(heading), type_of(heading)));
       types_.push_back(fields.back()->type()->id());
     }
-    const auto schema = arrow::schema(fields);
+    const auto schema = arrow::schema(
+        fields, arrow::key_value_metadata({std::string(parquet_files::kOwnMark)}, {"1"}));
     parquet::WriterProperties::Builder stored;
     stored.compression(arrow::Compression::ZSTD)->enable_page_checksum();
     const auto typed = parquet::ArrowWriterProperties::Builder().store_schema()->build();

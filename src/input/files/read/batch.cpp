@@ -11,6 +11,7 @@
 #include "base/text.hpp"
 #include "files/bytes/csv.hpp"
 #include "files/checks/series_check.hpp"
+#include "files/checks/shared_quotes.hpp"
 #include "files/checks/split_table.hpp"
 #include "files/read/best_quotes.hpp"
 #include "files/read/columns.hpp"
@@ -49,6 +50,7 @@ class BatchParser {
         last_placed_(after) {
     constexpr std::size_t kShortRowBytes = 32;
     column_listings_.resize(layout.series.size());
+    unproven_.resize(layout.unproven.size());
     batch_.quotes.reserve(text.size() / kShortRowBytes);
   }
 
@@ -64,9 +66,14 @@ class BatchParser {
         batch_.unclear_date_line = rows_.line();
       }
     }
+    for (std::size_t i = 0; i < unproven_.size() && !batch_.misread; ++i) {
+      const auto [line, has_rival] = unproven_[i];
+      if (line != 0 && !has_rival) batch_.misread.emplace(line, layout_.unproven[i].question);
+    }
     if (order == BatchOrder::kByTime) {
       if (!batch_.misread) batch_.misread = find_mixed_series(layout_, batch_, text_, starts_);
       put_in_order();
+      if (layout_.is_member) batch_.hashes = hash_quotes(batch_);
     }
     check_prices();
     batch_.lines = rows_.lines_read();
@@ -77,21 +84,21 @@ class BatchParser {
  private:
   using Cells = std::span<const std::string_view>;
 
-  void parse_row(Cells cells) {
-    check_width(cells);
-    cells_ = cells;
+  void parse_row(Cells own) {
+    check_width(own);
+    const Cells cells = cells_ = layout_.complete(own, completed_);
     if (!layout_.wants(cells)) {
       if (!is_in_data() && std::ranges::count_if(cells, has_digit) > 1) mark_data();
-      return pass_over(cells, Skip::kUnwanted);
+      return pass_over(own, Skip::kUnwanted);
     }
     auto time = times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
     if (!time) {
-      return pass_over(cells, Skip::kNoTime);
+      return pass_over(own, Skip::kNoTime);
     }
     mark_data();
     const bool has_unit = layout_.time_style.unit_ns % kSpreadsheetDayNs != 0;
     if (has_unit ? times_.was_before_1970() : *time < kEarliestRealTime) {
-      return pass_over(cells, Skip::kDated1970);
+      return pass_over(own, Skip::kDated1970);
     }
     if (layout_.is_stamped_at_end && options_.bar_seconds > 0) {
       // It goes back to its start, or into its own date, and is then like any other bar.
@@ -105,6 +112,7 @@ class BatchParser {
       if (cells[column] != date && has_digit(cells[column]))
         refuse(ask_for_date_column(layout_, column));
     }
+    watch_unproven(cells);
     if (layout_.series.size() == 1) {
       return parse_long_row(cells, *time);
     }
@@ -126,6 +134,15 @@ class BatchParser {
     }
   }
 
+  void watch_unproven(Cells cells) {
+    for (std::size_t i = 0; i < unproven_.size(); ++i) {
+      const Layout::Unproven& watched = layout_.unproven[i];
+      auto& [line, has_rival] = unproven_[i];
+      has_rival = has_rival || (watched.rival && has_digit(cells[*watched.rival]));
+      if (line == 0 && !has_rival && rough_price(cells[watched.column]) > 0) line = rows_.line();
+    }
+  }
+
   UnixNanos place(Stamp stamp) {
     const DailyCalendar& calendar = *layout_.calendar;
     std::optional<Misreading>& doubt = calendar.zone ? batch_.misread : batch_.eve;
@@ -138,9 +155,9 @@ class BatchParser {
   }
 
   void parse_long_row(Cells cells, UnixNanos time) {
-    if (layout_.has_split_rows && !cells[layout_.headings.size() - 1].empty()) {
+    if (layout_.has_split_rows && !cells[layout_.width() - 1].empty()) {
       if (!options_.reads_splits()) return;
-      std::string_view ratio = cells[layout_.headings.size() - 1];
+      std::string_view ratio = cells[layout_.width() - 1];
       const bool is_definite = !ratio.ends_with('?');
       ratio.remove_suffix(is_definite ? 0 : 1);
       batch_.split_rows.push_back(parse_split(symbol_of(cells, time), time, ratio));
@@ -283,7 +300,7 @@ class BatchParser {
   }
 
   void check_width(Cells cells) const {
-    const std::size_t width = layout_.headings.size();
+    const std::size_t width = layout_.width();
     if (cells.size() < width) {
       throw Error("the row has {} of its {} cells; is it cut short?", cells.size(), width);
     }
@@ -308,7 +325,8 @@ class BatchParser {
       return heading_key(a) == heading_key(b);
     };
     return (alone && std::ranges::count(headings::kTime, key) != 0) ||
-           std::ranges::equal(cells, layout_.headings, same_key) ||
+           std::ranges::equal(cells, std::span{layout_.headings}.first(layout_.width()),
+                              same_key) ||
            (layout_.schema.header.empty() && repeats_top_row(layout_, cells));
   }
 
@@ -439,7 +457,10 @@ class BatchParser {
   absl::flat_hash_map<std::string, SymbolId> ids_;
   /// In a wide table, the listing of each series that has had a price.
   std::vector<std::optional<SymbolId>> column_listings_;
+  /// For each of Layout::unproven: the line of its first price, and whether its rival has one.
+  std::vector<std::pair<std::uint64_t, bool>> unproven_;
   /// Storage that each row uses again.
+  std::vector<std::string_view> completed_;
   std::string joined_;
   std::string key_;
   std::vector<std::pair<PriceCell, PriceCell>> prices_;

@@ -43,6 +43,8 @@ struct Batch {
   /// is kUnchanged or kWithdrawn.
   std::vector<Quote> quotes;
   std::vector<Listing> listings;
+  /// One for each quote, if they are in order and of a folder or an archive.
+  std::vector<std::uint64_t> hashes;
   std::uint64_t lines = 0;
 
   /// The first and last quote's times in the file's own order, and the first one's line.

@@ -106,6 +106,8 @@ FoundColumn find_only_column(const Header& header, std::string_view flag, const 
 
 std::set<FoundColumn> find_ignored(const Header& header, bool is_member, const Schema& schema) {
   std::set<FoundColumn> columns;
+  for (std::size_t i = 1; i <= header.path_cells.size(); ++i)
+    columns.insert(header.keys.size() - i);
   for (const std::string& ignored : schema.ignored_columns) {
     // Only some of a folder's files may have the column.
     if (!is_member || has_key(header, heading_key(ignored)) ||

@@ -49,7 +49,8 @@ std::string name_for(const Header& header, FoundColumn column);
 FoundColumn find_only_column(const Header& header, std::string_view flag, const std::string& given,
                              Keys usual);
 
-/// The columns that --ignore-column names. Throws Error for one that a lone file lacks.
+/// The columns of folders, and those that --ignore-column names. Throws Error for one that a lone
+/// file lacks.
 std::set<FoundColumn> find_ignored(const Header& header, bool is_member, const Schema& schema);
 
 /// A cell's price with either decimal mark, or 0. It serves to judge a sample, never for a quote.

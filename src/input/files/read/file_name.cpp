@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "files/read/partitions.hpp"
 
 namespace comove {
 namespace {
@@ -19,15 +20,15 @@ const std::string kLobsterStart = R"((_\d{4}-\d\d-\d\d_\d+_\d+_))";
 
 const std::string kInterval = R"(\d+(?:s|m|min|h|d|w|mo))";
 
+}  // namespace
+
 std::string without_extensions(std::string_view name) {
   static const std::regex kExtensions{
-      R"((\.(csv|tsv|psv|txt|dat|parquet|parq|pq|gz|gzip|bz2|xz|zst|zstd|lz4|snappy|brotli|zip|)"
-      R"(tar|7z))+$)",
+      R"((\.(csv|tsv|psv|txt|dat|json|jsonl|ndjson|parquet|parq|pq|gz|gzip|bz2|xz|zst|zstd|)"
+      R"(lz4|snappy|brotli|zip|tar|7z))+$)",
       std::regex::icase};
   return std::regex_replace(tail_of(name), kExtensions, "");
 }
-
-}  // namespace
 
 std::string symbol_in_name(std::string_view file) {
   static const std::string kMonth = R"((?:19|20)\d\d[-_.]?(?:0[1-9]|1[0-2]))";
@@ -47,18 +48,16 @@ std::string symbol_in_name(std::string_view file) {
   static const std::regex kCopyNumber{R"((?!^) ?\(\d{1,2}\)$)"};
   const std::string name =
       std::regex_replace(without_extensions(file.substr(slash + 1)), kCopyNumber, "");
+  // Spark, Hive, Dask, DuckDB, Arrow, Polars and others number the pieces of a table, or draw
+  // names.
+  static const std::regex kPiece{
+      R"((?:part|chunk|shard)[-._]?\d+(?:[-._].*)?|data_\d{1,3}|0+|0000[0-9a-f]{4}|0\d{5}_\d+.*|)"
+      R"(.*[0-9a-f]{8}(?:-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*)"};
+  if (is_partition(name) || std::regex_match(name, kPiece)) return "";
   if (slash != file.npos && slash != 0 && std::regex_match(name, kOnlyDate)) {
     return symbol_in_name(tail_of(file.substr(0, slash)));
   }
   return std::regex_replace(name, kPeriod, "");
-}
-
-std::string partition_key(std::string_view file) {
-  static const std::regex kPiece{
-      R"((?:^|/)(\w+)=[^/]+/(?:part[-._]\d[^/]*|data_\d+|[0-9a-f]{32}(?:-\d+)?|0+)$)"};
-  const std::string path = without_extensions(file);
-  std::smatch match;
-  return std::regex_search(path, match, kPiece) ? match.str(1) : "";
 }
 
 std::string find_in_path(std::string_view file, std::string_view flag,

@@ -8,14 +8,13 @@
 
 namespace comove {
 
+std::string without_extensions(std::string_view name);
+
 /// The symbol that a one-symbol file is named for: the name without its folders, extensions and
 /// period. "BRK.B.csv.gz" gives BRK.B, and "BTCUSDT-1d-2024-01.csv" BTCUSDT. A file that is named
-/// for its date alone has its folder's symbol.
+/// for its date alone has its folder's symbol. A piece's name, as part-00000.csv, and KEY=VALUE
+/// give none.
 std::string symbol_in_name(std::string_view file);
-
-/// The KEY of the folder KEY=VALUE that holds the file, if a job has named that as one of a table's
-/// pieces, as with part-00000.csv. Otherwise empty.
-std::string partition_key(std::string_view file);
 
 /// What the first group of a regular expression matches in the path. Throws Error.
 std::string find_in_path(std::string_view file, std::string_view flag, const std::string& pattern);

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "files/bytes/csv.hpp"
+#include "files/bytes/table_types.hpp"
 #include "files/read_options.hpp"
 
 namespace comove {
@@ -29,9 +31,15 @@ struct Header {
   /// The first rows, and the last of the text that was given. Each is as long as the headings.
   std::vector<Row> sample;
 
+  /// The cells of the last columns, which the file's folders stand for and its text lacks.
+  Row path_cells;
+  std::optional<TableTypes> types;
+
+  Row own_headings() const { return {headings.begin(), headings.end() - std::ssize(path_cells)}; }
+
   /// Whether it is the export of a log with splits.
   bool has_split_rows() const {
-    return headings == Row{"ts", "symbol", "bid", "ask", "version", "split"};
+    return own_headings() == Row{"ts", "symbol", "bid", "ask", "version", "split"};
   }
 
   /// What --price-column calls a column.

@@ -122,9 +122,16 @@ inline constexpr auto kCondition = std::to_array<std::string_view>(
 inline constexpr auto kOtherDateParts = std::to_array<std::string_view>(
     {"expir", "expdate", "matur", "settle", "valuedate", "deliver"});
 
+/// The keys of folders that divide a table by time, and parts of such keys.
+inline constexpr auto kShortPeriod = std::to_array<std::string_view>(
+    {"y", "m", "d", "h", "yr", "hr", "mm", "dd", "hh", "ds", "ym", "ymd", "min"});
+inline constexpr auto kPeriodParts = std::to_array<std::string_view>(
+    {"year", "yyyy", "quarter", "month", "week", "day", "date", "hour", "minute", "time"});
+
 /// Remarks and row numbers, which a wide table may have beside its prices.
-inline constexpr auto kRemark = std::to_array<std::string_view>(
-    {"remark", "remarks", "note", "notes", "comment", "comments", "weekday", "id", "unnamed0"});
+inline constexpr auto kRemark =
+    std::to_array<std::string_view>({"remark", "remarks", "note", "notes", "comment", "comments",
+                                     "weekday", "id", "unnamed0", "indexlevel0"});
 
 /// The words of which the headings of one instrument's fields are made, as in "bidopen".
 inline constexpr auto kFieldWords = std::to_array<std::string_view>(

@@ -13,7 +13,7 @@ using std::ranges::any_of;
 /// The row as it would be read at the start of its own file.
 Row as_first_row(const Layout& layout, std::span<const std::string_view> cells) {
   // After a file with no last line end, the first heading follows a row's last cell at once.
-  const std::size_t width = layout.headings.size();
+  const std::size_t width = layout.width();
   const bool follows_row = cells.size() > width && cells[width - 1].ends_with(layout.headings[0]) &&
                            any_of(cells.first(width), is_value);
   Row row{cells.begin() + (follows_row ? width - 1 : 0), cells.end()};
@@ -58,7 +58,7 @@ bool may_be_header(const Layout& layout, const Row& row) {
   if (any_of(row, is_label) || (!layout.is_wide && any_of(row, is_number))) return false;
   if (any_of(row, heads_time) || any_of(layout.top_rows, starts_alike)) return true;
   if (!layout.is_wide) return any_of(row, is_own);
-  return (row[0].empty() ? row.size() > 2 || layout.headings.size() == 2
+  return (row[0].empty() ? row.size() > 2 || layout.width() == 2
                          : !has_digit(row[0]) && !any_of(row, is_number)) &&
          may_be_symbols(layout, std::span{row}.subspan(1));
 }
@@ -69,7 +69,7 @@ bool has_own_headings(const Layout& layout, const Row& row) {
     return own == cell || &own == &layout.headings[layout.time] ||
            (!layout.is_wide && !heading_key(own).empty() && heading_key(own) == heading_key(cell));
   };
-  return std::ranges::equal(layout.headings, row, is_same);
+  return std::ranges::equal(std::span{layout.headings}.first(layout.width()), row, is_same);
 }
 
 }  // namespace
@@ -81,7 +81,7 @@ bool repeats_top_row(const Layout& layout, std::span<const std::string_view> cel
 std::optional<RowMark> mark_headings(const Layout& layout, std::span<const std::string_view> cells,
                                      std::uint64_t line) {
   // Most rows that give no quote have a time or a price, and this spares them a copy.
-  if (cells.size() <= layout.headings.size() && any_of(cells, is_value)) return std::nullopt;
+  if (cells.size() <= layout.width() && any_of(cells, is_value)) return std::nullopt;
   Row row = as_first_row(layout, cells);
   if (!may_be_header(layout, row)) return std::nullopt;
   // One of two rows of headings says nothing of the other.

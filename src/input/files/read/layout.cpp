@@ -43,22 +43,20 @@ void take_long_columns(Layout& layout, const Header& header, const Schema& schem
     layout.suffix = find_heading(header.keys, headings::kSuffix);
     return;
   }
-  if (const std::string key = partition_key(layout.file);
-      !key.empty() && schema.symbol_pattern.empty()) {
-    throw Error(
-        "found no symbol among the headings {0}; give --symbol-column or --symbol, or "
-        "--symbol-pattern '{1}=([^/]+)' if the folders name it",
-        listed(header), key);
-  }
   layout.is_named_for_symbol = true;
   series.symbol = schema.symbol_pattern.empty()
                       ? symbol_in_name(layout.file)
                       : find_in_path(layout.file, "--symbol-pattern", schema.symbol_pattern);
-  if (series.symbol.empty()) {
-    throw Error(
-        "found no symbol among the headings {}; give --symbol-column, or --symbol for all rows",
-        listed(header));
+  if (!series.symbol.empty()) return;
+  std::string folders = layout.is_member ? "([^/]+)/[^/]+$" : "";
+  for (const Partition& folder : partitions_of(layout.file)) {
+    if (!folder.is_of_time()) folders = folder.key + "=([^/]+)";
   }
+  throw Error(
+      "found no symbol among the headings {}; give --symbol-column, or --symbol for all rows{}",
+      listed(header),
+      folders.empty() ? ""
+                      : fmt::format(", or --symbol-pattern '{}' if the folders name it", folders));
 }
 
 /// Of one symbol's columns: those of the fields that are named, or else of its best price.
@@ -180,6 +178,16 @@ void take_times(Layout& layout, const Header& header, const ReadOptions& schema)
   layout.newest_first = schema.row_order == RowOrder::kNewestFirst;
 }
 
+/// Release 0.8.0 listed the folders of a Parquet file among its headings.
+bool fits(const Schema& schema, const Header& header, std::string_view file) {
+  const Row own = headings_to_keep(header, schema.shape);
+  Row wanted = schema.headings;
+  for (const Partition& folder : partitions_of(file)) {
+    if (std::ranges::count(own, folder.key) == 0) std::erase(wanted, folder.key);
+  }
+  return wanted == own;
+}
+
 void note_reading(Layout& layout, const Header& header) {
   const auto note = [&](bool applies, std::string text) {
     if (applies) layout.notes.push_back(std::move(text));
@@ -236,7 +244,7 @@ std::string ask_for_date_column(const Layout& layout, std::size_t column) {
 }
 
 Row headings_to_keep(const Header& header, Shape shape) {
-  Row kept = header.headings;
+  Row kept = header.own_headings();
   std::erase_if(kept, [&](const std::string& heading) {
     return shape == Shape::kWide && (could_be_ticker(heading) || !is_known(heading_key(heading)));
   });
@@ -245,16 +253,18 @@ Row headings_to_keep(const Header& header, Shape shape) {
 
 Layout apply_schema(std::string_view file, bool is_member, const Header& header,
                     const ReadOptions& schema) {
-  if (!schema.headings.empty() && schema.headings != headings_to_keep(header, schema.shape)) {
+  if (!schema.headings.empty() && !fits(schema, header, file)) {
     throw Error("the headings {} are not the schema's, {}; write another with `comove describe`",
                 listed(header), shown(fmt::to_string(fmt::join(schema.headings, ", "))));
   }
   Layout layout{
       .schema = schema,
       .file = std::string{file},
+      .is_parquet = header.types.has_value(),
       .is_member = is_member,
       .separator = header.separator,
       .headings = header.headings,
+      .path_cells = header.path_cells,
       .top_rows = header.top_rows,
       .has_field_row = !header.fields.empty(),
       .origin = schema.origin,

@@ -12,6 +12,7 @@
 
 #include "files/read/bar_times.hpp"
 #include "files/read/header.hpp"
+#include "files/read/partitions.hpp"
 #include "files/read/price_text.hpp"
 #include "files/read/row_lines.hpp"
 #include "files/read/symbology.hpp"
@@ -48,13 +49,26 @@ struct Layout {
     bool mingle = false;
   };
 
+  /// A column that is empty in the sample, and would have been read if it were not.
+  struct Unproven {
+    std::size_t column = 0;
+    /// If the one that is read in its place is empty there too.
+    std::optional<std::size_t> rival;
+    /// The cause and the remedy, once it has a price and its rival has none.
+    std::string question;
+  };
+
   Schema schema;
   std::string file;
+  /// Its place among the input's files. An archive may hold one name twice.
+  std::uint64_t number = 0;
+  bool is_parquet = false;
   /// The file is one of a folder or an archive.
   bool is_member = false;
   char separator = ',';
   Row headings;
-  /// As Header::top_rows.
+  /// As in Header.
+  Row path_cells;
   std::vector<Row> top_rows;
   /// The headings are symbols, and another row has their fields.
   bool has_field_row = false;
@@ -70,7 +84,10 @@ struct Layout {
   std::vector<std::pair<std::size_t, std::string>> wanted;
   /// The columns that may tell series apart, though they were not taken to.
   std::vector<std::size_t> unread;
+  /// So may these folders, from one file to another.
+  std::vector<Partition> unread_folders;
   std::vector<Words> words;
+  std::vector<Unproven> unproven;
   TimeStyle time_style;
   /// If its times of day take the path's date: the columns that repeat it, and how they write it.
   std::vector<std::pair<std::size_t, std::string>> path_date_cells;
@@ -114,6 +131,18 @@ struct Layout {
   /// As in "quotes.csv:7".
   std::string place(std::uint64_t row) const {
     return file + ":" + std::to_string(row_lines ? row_lines->line_of(row) : row);
+  }
+
+  /// How many cells a row of the text has.
+  std::size_t width() const { return headings.size() - path_cells.size(); }
+
+  /// A row of that width, with a cell for every column. It may be put together in `storage`.
+  std::span<const std::string_view> complete(std::span<const std::string_view> cells,
+                                             std::vector<std::string_view>& storage) const {
+    if (path_cells.empty()) return cells;
+    storage.assign(cells.begin(), cells.begin() + static_cast<std::ptrdiff_t>(width()));
+    storage.insert(storage.end(), path_cells.begin(), path_cells.end());
+    return storage;
   }
 
   /// The column's heading, or else its number, as a flag takes it.

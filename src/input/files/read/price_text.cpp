@@ -157,6 +157,12 @@ PriceCell parse_price(std::string_view text, PriceStyle style) {
   if (!has_any_digit(text) || text.starts_with('#') || is_sentinel(text) || is_missing(text)) {
     return {PriceStatus::kMissing};
   }
+  if (style.doubts_apostrophes && may_be_32nds(text)) {
+    throw Error(
+        "the price {} may be in 32nds; write such prices as decimals, or give --decimal point if "
+        "the apostrophe marks thousands",
+        shown(text));
+  }
   if (const auto number = parse_decimal(text, style.decimal_mark)) {
     return to_price(*number, style.decimals);
   }
@@ -166,6 +172,12 @@ PriceCell parse_price(std::string_view text, PriceStyle style) {
                 shown(text), point ? "comma" : "point", point ? "point" : "comma");
   }
   throw Error("{} is not a price; write a number alone, such as 123.45", shown(text));
+}
+
+bool may_be_32nds(std::string_view text) {
+  const std::size_t mark = leading_digits(text);
+  return mark != 0 && text.size() == mark + 4 && text[mark] == '\'' &&
+         leading_digits(text.substr(mark + 1)) == 3 && text.substr(mark + 1) < "320";
 }
 
 bool is_number(std::string_view text) {

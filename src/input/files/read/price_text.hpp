@@ -13,6 +13,9 @@ struct PriceStyle {
   char decimal_mark = '.';
   /// Prices are written in units of 10^-decimals.
   int decimals = 0;
+  /// Nothing has shown that an apostrophe marks thousands, so a price that may_be_32nds() is an
+  /// error.
+  bool doubts_apostrophes = false;
 };
 
 /// What a cell held in place of a price, if anything. A tiny price is one under a millionth that
@@ -28,6 +31,9 @@ struct PriceCell {
 /// a currency sign and thousands marks. Text with no digit is no price, however it says so. Throws
 /// Error for any other that is not a vendor's way to say that.
 PriceCell parse_price(std::string_view text, PriceStyle style);
+
+/// As futures on bonds are written: 110'315 is 110 and 31.5/32.
+bool may_be_32nds(std::string_view text);
 
 /// With either decimal mark.
 bool is_number(std::string_view text);

@@ -46,12 +46,14 @@ bool RepeatedHour::take(std::string_view row, const std::function<bool(UnixNanos
 std::optional<UnixNanos> RepeatedHour::time_of(std::string_view row) try {
   CsvRows csv{row, layout_.separator};
   if (!csv.next()) return std::nullopt;
-  const std::span<const std::string_view> cells = csv.cells();
-  const std::size_t width = layout_.headings.size();
-  if (cells.size() < width || !layout_.wants(cells) ||
-      !std::ranges::all_of(cells.subspan(width), &std::string_view::empty)) {
+  const std::size_t width = layout_.width();
+  if (csv.cells().size() < width ||
+      !std::ranges::all_of(csv.cells().subspan(width), &std::string_view::empty)) {
     return std::nullopt;
   }
+  std::vector<std::string_view> storage;
+  const std::span<const std::string_view> cells = layout_.complete(csv.cells(), storage);
+  if (!layout_.wants(cells)) return std::nullopt;
   return times_.parse(cells[layout_.time], layout_.date ? cells[*layout_.date] : "");
 } catch (const Error&) {
   return std::nullopt;  // The row is reported when it is parsed for its quote.

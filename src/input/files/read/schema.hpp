@@ -75,6 +75,11 @@ struct Schema {
   RowOrder row_order = RowOrder::kDetect;
   /// Rows may be out of order, so a clock that turns back is no sign of a missing date or zone.
   bool is_unsorted = false;
+  /// A person has named the time's column, or the bars' length, and so answered the question about
+  /// an added date, or about bars that are a step apart. A schema that has only proved them has
+  /// not.
+  bool has_own_dates = false;
+  bool has_aligned_bars = false;
 
   std::optional<char> decimal_mark;
   /// Prices are written in units of 10^-price_decimals.
