@@ -79,7 +79,8 @@ def test_an_earlier_file_is_not_stored_again_with_its_zone(cluster, tmp_path):
 def test_a_file_is_not_stored_again_months_later(cluster, tmp_path):
     file = save(tmp_path, {"q.csv": local_rows(0, 10).replace("2025-03-10", "03/10/2025")})
     cluster.run("feed", file, "--date-order", "mdy")
-    assert "Nothing was sent" in cluster.run("feed", file, "--date-order", "dmy", check=False).stderr
+    done = cluster.run("feed", file, "--date-order", "dmy", check=False)
+    assert "Nothing was sent" in done.stderr
     assert stored(cluster) == 10
 
 

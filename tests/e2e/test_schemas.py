@@ -156,4 +156,5 @@ def test_a_schema_keeps_the_check_for_an_added_date_until_a_person_answers(tmp_p
     schema = schema_of(tmp_path, sound)
     assert "all have one date" in read(tmp_path, added, *schema).stderr
     assert read(tmp_path, added, *schema, "--time-column", "time").returncode == 0
-    assert read(tmp_path, added, *schema_of(tmp_path, added, "--time-column", "time")).returncode == 0
+    answered = schema_of(tmp_path, added, "--time-column", "time")
+    assert read(tmp_path, added, *answered).returncode == 0

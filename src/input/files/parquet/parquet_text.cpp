@@ -7,6 +7,7 @@
 #include <parquet/exception.h>
 #include <parquet/file_reader.h>
 #include <parquet/metadata.h>
+#include <parquet/statistics.h>
 
 #include <algorithm>
 #include <deque>
@@ -50,15 +51,20 @@ bool is_joined(arrow::io::ReadableFile& file, const parquet::FileMetaData& foote
   return false;
 }
 
-/// Texts that recur are stored once. Written out, those of a batch could fill the memory.
-void keep_dictionaries(const parquet::FileMetaData& footer,
-                       parquet::ArrowReaderProperties& decoded) {
-  const auto group = footer.RowGroup(0);
-  for (int column = 0; column < footer.num_columns(); ++column) {
-    const auto chunk = group->ColumnChunk(column);
-    if (chunk->type() != parquet::Type::BYTE_ARRAY || !chunk->has_dictionary_page()) continue;
-    decoded.set_read_dictionary(column, true);
-  }
+/// Texts that recur are stored once. Written out, the long ones of a batch could fill the memory.
+/// Keeping a dictionary of many short ones is slow, though.
+bool keeps_dictionary(const parquet::ColumnChunkMetaData& chunk) {
+  constexpr std::size_t kShortBytes = 60;  // Some writers cut their statistics at 64.
+  if (chunk.type() != parquet::Type::BYTE_ARRAY || !chunk.has_dictionary_page()) return false;
+  const auto is_plain = [](const parquet::PageEncodingStats& pages) {
+    return pages.page_type != parquet::PageType::DICTIONARY_PAGE &&
+           pages.encoding == parquet::Encoding::PLAIN;
+  };
+  const auto range = chunk.encoded_statistics();
+  const bool are_short = range && range->has_max && range->max().size() <= kShortBytes &&
+                         range->min().size() <= kShortBytes;
+  const bool are_few = chunk.total_uncompressed_size() < 8 * chunk.num_values();
+  return are_few || (!are_short && std::ranges::none_of(chunk.encoding_stats(), is_plain));
 }
 
 class ParquetText final : public Decompressor {
@@ -115,7 +121,10 @@ class ParquetText final : public Decompressor {
     decoded.set_pre_buffer(false);
     decoded.set_batch_size(std::max(kCellsInABatch / footer->num_columns(), 64));
     decoded.set_use_threads(count_cores() > kMostBatchesAhead && footer->num_columns() < 64);
-    keep_dictionaries(*footer, decoded);
+    const auto group = footer->RowGroup(0);
+    for (int column = 0; column < footer->num_columns(); ++column) {
+      decoded.set_read_dictionary(column, keeps_dictionary(*group->ColumnChunk(column)));
+    }
     file_ = take(builder.properties(decoded)->Build(), failure_);
     rows_ = footer->num_rows();
     batches_ = take(file_->GetRecordBatchReader(), failure_);
