@@ -11,6 +11,7 @@
 #include "base/quote_source.hpp"
 #include "client/feed.hpp"
 #include "feeding/bookmark.hpp"
+#include "feeding/line_prices.hpp"
 #include "feeding/market_start.hpp"
 #include "feeding/split_announcer.hpp"
 #include "feeding/tally.hpp"
@@ -50,8 +51,8 @@ struct Schedule {
   /// As in QuoteFile. Either may be empty.
   std::function<std::span<const OpenRow>()> open_rows;
   std::function<Duration()> bar_delay;
-  /// As ReadReport::prices. May be empty.
-  std::function<std::optional<PriceKind>()> prices;
+  /// What the source's reader has found so far. May be empty.
+  std::function<const ReadReport&()> report;
   /// Whether the source has held back rows for a later run, once it has ended. May be empty.
   std::function<bool()> is_unfinished;
   /// A quote that is no later than those of the line's other sources is an error.
@@ -121,7 +122,9 @@ class Pacer {
   /// Whether the source begins as the bookmark's did. If so, the keeper hashes as that did.
   bool opens_as(const Bookmark& stored);
   /// Takes over what an earlier run was told of this source, if it is the aside's.
-  void heed(const Aside& aside);
+  bool heed(const Aside& aside);
+  /// Throws Error if the source may hold the rows that the line has, read as of later times.
+  void refuse_if_moved(const Bookmark& stored);
   std::uint64_t resume(const Bookmark& stored, PlacedQuotes unstored);
   /// Passes the quotes that `stored` covers, and returns those of them that are not stored. Returns
   /// nothing if the source has other quotes there.
@@ -149,8 +152,8 @@ class Pacer {
   void withdraw();
   std::uint64_t excused_late_quotes();
   Duration bar_delay() const { return schedule_.bar_delay ? schedule_.bar_delay() : 0s; }
-  /// The line's. Throws Error if the source has shown the other kind.
-  std::optional<PriceKind> price_kind() const;
+  /// Throws Error if the source has shown another kind than the line's.
+  void join_prices();
   std::string cursor() const;
   void store_left_out();
   void set_shift(std::chrono::seconds shift);
@@ -186,8 +189,8 @@ class Pacer {
   Unstored unstored_;
   /// What the line's cursor held when this run began, whatever its source.
   std::optional<Bookmark> inherited_;
-  std::optional<PriceKind> line_prices_;
-  std::size_t open_rows_ = 0;  ///< How many the keeper has been told of.
+  std::optional<LinePrices> prices_;  ///< Once the source has given a quote.
+  std::size_t open_rows_ = 0;         ///< How many the keeper has been told of.
   /// Quotes or splits have been left out since the last cursor.
   bool has_left_out_ = false;
   /// What is no later than `after_` may be left out of a source that has gone on otherwise.
@@ -202,6 +205,7 @@ class Pacer {
   UnixNanos first_close_;
   std::uint64_t before_first_close_ = 0;
   std::uint64_t newly_left_out_ = 0;
+  bool has_noted_prices_ = false;
   bool is_resumed_ = false;
   bool has_sites_;
   UnixNanos not_before_ = UnixNanos::min();
