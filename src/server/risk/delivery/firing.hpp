@@ -3,6 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <utility>
 #include <vector>
 
 #include "catalog/catalog.hpp"
@@ -10,7 +12,7 @@
 
 namespace comove::risk {
 
-/// The alerts that one Alertmanager has taken, and has not been told the end of. It keeps them only
+/// The alerts that one Alertmanager has taken, and may not know the end of. It keeps them only
 /// in memory and for a time, so each is sent again and again until it has ended.
 class Firing {
  public:
@@ -19,19 +21,24 @@ class Firing {
   static constexpr Duration kLeastLife = 60s;
   /// It resolves an alert that it has not heard of for this long.
   static constexpr Duration kLease = 10min;
+  /// It heeds an end only if that has passed by its own clock. So an end is dated back, and sent
+  /// again for a while.
+  static constexpr Duration kBackdating = 30s;
+  static constexpr Duration kResolvingTime = 5min;
 
   /// The next alerts that are due again.
   struct Round {
     /// They are valid until the next change.
     std::vector<Notice> notices;
-    std::vector<std::uint64_t> ended;
+    /// The ids of those that have ended, with the time that is given for that.
+    std::vector<std::pair<std::uint64_t, UnixNanos>> ended;
     /// The last one's id, or 0 if there is none.
     std::uint64_t through = 0;
   };
 
   /// It fires at least until then.
   void add(const wire::Alert& alert, UnixNanos until) {
-    alerts_.try_emplace(alert.id(), alert, until);
+    alerts_.try_emplace(alert.id(), Sent{alert, until});
   }
   bool empty() const { return alerts_.empty(); }
 
@@ -40,8 +47,14 @@ class Firing {
   void pass(const Round& round, UnixNanos now);
 
  private:
+  struct Sent {
+    wire::Alert alert;
+    UnixNanos until;
+    std::optional<UnixNanos> ended_at;
+  };
+
   /// By id.
-  std::map<std::uint64_t, std::pair<wire::Alert, UnixNanos>> alerts_;
+  std::map<std::uint64_t, Sent> alerts_;
   std::uint64_t repeated_through_ = 0;
   UnixNanos due_at_;
 };

@@ -10,6 +10,7 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "catalog/list_view.hpp"
 #include "risk/delivery/alert_json.hpp"
 #include "screen/json.hpp"
 
@@ -76,7 +77,9 @@ Post webhook_post(const wire::Destination& destination, std::span<const wire::Al
                   std::string_view cluster, UnixNanos now) {
   const std::string body = screen::compact(
       json::object{{"cluster", cluster}, {"alerts", screen::array_of(alerts, describe_alert)}});
-  const std::string id = fmt::format("alerts_{}_{}", alerts.front().id(), alerts.back().id());
+  // Two destinations may be one receiver, and get different alerts between the same two.
+  const std::string id = fmt::format("alerts_{}_{}_{:016x}", alerts.front().id(),
+                                     alerts.back().id(), lists::stable_hash(body));
   const auto second = now.time_since_epoch() / 1s;
   const std::string text = fmt::format("{}.{}.{}", id, second, body);
   std::string signatures = signature(destination.secret(), text);
