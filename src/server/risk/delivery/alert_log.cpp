@@ -15,19 +15,33 @@ constexpr const char* kOwedMark = "/owed";
 constexpr std::size_t kMostMovedBytes = 512 << 10;
 /// A page that is not yet full is written anew with each alert.
 constexpr std::size_t kMostOpenBytes = 32 << 10;
+/// A page is full with so many bytes of members too, so that a change can move it.
+constexpr std::size_t kMostMembersBytes = 256 << 10;
+/// Ids are microseconds.
+constexpr std::uint64_t kIdsInADay = std::chrono::days{1} / 1us;
 
 std::string key_of(std::uint64_t id) { return fmt::format("{}{:020}", kAlertPrefix, id); }
 
-/// No owner's alerts up to this id are kept for its sake.
+/// No owner's alerts up to this id are kept for its sake. It is a midnight.
 std::uint64_t too_old(std::uint64_t last_id) {
-  return last_id - std::min<std::uint64_t>(last_id, AlertLog::kOwnersTime.count());
+  const std::uint64_t id =
+      last_id - std::min<std::uint64_t>(last_id, AlertLog::kOwnersTime.count());
+  return id / kIdsInADay * kIdsInADay;
 }
 
-/// AlertLog::dropped_through() of the owner who has these.
+/// AlertLog::dropped_through() of the owner who has these. It is a midnight, or lies just before
+/// one of them: any other id would tell when somebody else had an alert.
 std::uint64_t dropped_of(const AlertLog::Alerts& own, const wire::Alerting& alerting) {
-  const std::uint64_t surplus =
-      own.size() >= AlertLog::kKeptOfOwner ? own[own.size() - AlertLog::kKeptOfOwner]->id() - 1 : 0;
-  return std::min(alerting.dropped_through(), std::max(surplus, too_old(alerting.last_id())));
+  const std::uint64_t all = alerting.dropped_through();
+  const std::uint64_t midnight = (all + kIdsInADay - 1) / kIdsInADay * kIdsInADay;
+  std::uint64_t dropped = std::min(midnight, too_old(alerting.last_id()));
+  if (own.size() >= AlertLog::kKeptOfOwner && all > dropped) {
+    const auto newest = own.end() - AlertLog::kKeptOfOwner;
+    dropped = std::max(
+        dropped,
+        (*std::ranges::upper_bound(own.begin(), newest, all, {}, &wire::Alert::id))->id() - 1);
+  }
+  return dropped;
 }
 
 /// Writes the alerts behind those of `open`. `mark` ends the pages' keys.
@@ -36,7 +50,9 @@ void write_pages(wire::AlertPage open, std::vector<wire::Alert> alerts, const st
   for (wire::Alert& alert : alerts) {
     const bool is_last = &alert == &alerts.back();
     add_to(open, std::move(alert));
-    const bool is_full = open.alerts_size() >= AlertLog::kPageAlerts;
+    std::size_t bytes = 0;
+    for (const std::string& members : open.members()) bytes += members.size();
+    const bool is_full = open.alerts_size() >= AlertLog::kPageAlerts || bytes >= kMostMembersBytes;
     if (!is_full && !is_last) continue;
     wire::CatalogEntry& entry = add_write(change, key_of(open.alerts(0).id()) + mark, &open);
     if (is_full || entry.value().size() > kMostOpenBytes) {
