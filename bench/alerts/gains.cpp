@@ -131,7 +131,8 @@ void time_rules(Firm& firm) {
     return cpu_ms([&] {
       checker.move_to(result, {}, history);
       for (std::size_t at = 0; auto& [rule, state] : rules) {
-        for (const wire::Alert& alert : checker.check(rule, {}, {firm.books[at++ / 2]}, state)) {
+        const Verdict verdict = checker.check(rule, {}, {firm.books[at++ / 2]}, state);
+        for (const wire::Alert& alert : verdict.alerts) {
           alerts += alert.usual_days() == 5 ? 1 : 0;
         }
       }

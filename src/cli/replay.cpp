@@ -56,7 +56,7 @@ class Printer {
   std::int64_t last_unknown() const { return last_unknown_; }
 
   void finish() const {
-    if (trial_) trial_->warn_of_unmatched();
+    if (trial_) trial_->warn_of_silence();
   }
 
   void print(wire::Result result) {

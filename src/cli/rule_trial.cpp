@@ -117,7 +117,11 @@ void RuleTrial::take(const wire::Step& step) {
   for (const auto& change : step.reassigned()) unmatched_.erase(change.symbol());
 }
 
-void RuleTrial::warn_of_unmatched() const {
+void RuleTrial::warn_of_silence() const {
+  for (const auto& [reason, times] : unchecked_) {
+    fmt::print(stderr, "comove: the rule could not be checked {} of {} times: {}\n", times, checks_,
+               reason);
+  }
   if (unmatched_.empty()) return;
   std::vector<std::pair<std::string_view, double>> largest(unmatched_.begin(), unmatched_.end());
   std::ranges::sort(largest, {}, [](const auto& it) { return std::pair{-it.second, it.first}; });
@@ -141,7 +145,7 @@ std::string RuleTrial::check(const wire::Result& result, std::span<const events:
   std::erase_if(histories_,
                 [&](const auto& it) { return count(it->version()) < result.version(); });
   const risk::HistoryPtr history = histories_.empty() ? nullptr : histories_.front();
-  if (risk::is_window_too_short(rule_, result, history.get())) {
+  if (risk::misfit_of(rule_, result, history.get())) {
     if (history) throw Error("the rule has more steps than the window; give a longer --window");
     throw Error("this window is too short for moves; lengthen it, or shorten the horizon");
   }
@@ -149,7 +153,11 @@ std::string RuleTrial::check(const wire::Result& result, std::span<const events:
   std::string lines;
   for (auto& [rule, book, state] : subjects_) {
     if (rule.view().empty()) rule.set_view(result.view());
-    for (const wire::Alert& alert : checker_.check(rule, watched_, book, state)) {
+    const risk::Verdict verdict = checker_.check(rule, watched_, book, state);
+    const std::optional<risk::Reason>& reason = verdict.not_checked_because;
+    ++checks_;
+    if (reason && !reason->may_be_close()) ++unchecked_[reason->text];
+    for (const wire::Alert& alert : verdict.alerts) {
       if (alert.kind() == wire::Alert::ENDED) continue;
       boost::json::object fields = risk::describe_alert(alert);
       fields.emplace("book", nullptr);

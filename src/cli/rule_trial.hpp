@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,8 +22,9 @@ class RuleTrial {
   /// A line for each alert.
   std::string check(const wire::Result& result, std::span<const events::Event> events, bool json);
 
-  /// Names the symbols that no step has had, so that silence is not taken for safety.
-  void warn_of_unmatched() const;
+  /// Tells what was not checked, and names the symbols that no step has had, so that silence is not
+  /// taken for safety.
+  void warn_of_silence() const;
 
  private:
   struct Subject {
@@ -37,6 +39,9 @@ class RuleTrial {
   /// The gross of each such symbol, and of all positions.
   absl::flat_hash_map<std::string_view, double> unmatched_;
   double gross_ = 0;
+  /// Each book and version counts once. The second is by reason.
+  std::size_t checks_ = 0;
+  std::map<std::string_view, std::size_t> unchecked_;
   risk::LastMoves moves_;
   std::deque<risk::HistoryPtr> histories_;
   risk::RuleChecker checker_;

@@ -23,6 +23,8 @@ class UsualKeeper {
   /// As in usual::Memory.
   usual::PastPtr past_of(const wire::Step& step) { return memory_.past_of(step); }
   usual::PastPtr past() { return memory_.past(); }
+  /// Whether past() may be null only because steps are still being read.
+  bool is_recalling() const { return is_recalling_; }
 
   /// For a LogFollower's on_rewind.
   void forget();

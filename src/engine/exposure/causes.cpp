@@ -9,6 +9,7 @@ namespace {
 using Cause = wire::RuleState::Cause;
 
 constexpr std::size_t kMostNames = 32;
+constexpr int kFewestNames = 8;
 
 bool carries(const Breach& breach, const Cause& cause) {
   if (breach.group == cause.group()) return true;
@@ -38,12 +39,13 @@ std::vector<Ending> rearm(wire::RuleState& state, std::int64_t version, std::int
   return endings;
 }
 
-std::vector<std::size_t> note_breaches(wire::RuleState& state, std::span<const Breach> breaches,
-                                       std::int64_t version) {
+News note_breaches(wire::RuleState& state, std::span<const Breach> breaches, std::int64_t version,
+                   std::size_t most_bytes) {
   std::vector<bool> is_known(breaches.size());
   for (Cause& cause : *state.mutable_causes()) {
     bool holds = false;
     for (std::size_t at = 0; at < breaches.size(); ++at) {
+      if (holds && is_known[at]) continue;
       if (carries(breaches[at], cause)) is_known[at] = holds = true;
     }
     if (holds) {
@@ -52,7 +54,7 @@ std::vector<std::size_t> note_breaches(wire::RuleState& state, std::span<const B
       cause.set_ended(version);
     }
   }
-  std::vector<std::size_t> news;
+  News news;
   for (std::size_t at = 0; at < breaches.size(); ++at) {
     if (is_known[at]) continue;
     const auto names = breaches[at].names.first(std::min(breaches[at].names.size(), kMostNames));
@@ -60,7 +62,17 @@ std::vector<std::size_t> note_breaches(wire::RuleState& state, std::span<const B
     cause.set_group(breaches[at].group);
     cause.set_since(version);
     cause.mutable_names()->Add(names.begin(), names.end());
-    news.push_back(at);
+    news.places.push_back(at);
+  }
+  if (state.causes().empty() || state.ByteSizeLong() <= most_bytes) return news;
+  for (Cause& cause : *state.mutable_causes()) {
+    cause.mutable_names()->Truncate(std::min(cause.names_size(), kFewestNames));
+  }
+  for (std::size_t bytes = state.ByteSizeLong(); bytes > most_bytes && !news.places.empty();) {
+    bytes -= state.causes().rbegin()->ByteSizeLong();
+    state.mutable_causes()->RemoveLast();
+    news.places.pop_back();
+    news.is_cut = true;
   }
   return news;
 }

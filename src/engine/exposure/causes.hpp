@@ -1,6 +1,7 @@
 // What a rule remembers of its breaches, so that a lasting one is one alert.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -32,9 +33,16 @@ struct Ending {
 /// Forgets the causes that have been gone for long enough, and gives the alerts that end with them.
 std::vector<Ending> rearm(wire::RuleState& state, std::int64_t version, std::int64_t step_s);
 
-/// Notes what is over the limit at that version. Returns the places of those that are news: they
-/// are no remembered group, and lack half of each one's names.
-std::vector<std::size_t> note_breaches(wire::RuleState& state, std::span<const Breach> breaches,
-                                       std::int64_t version);
+struct News {
+  /// The places of the breaches that are no remembered group, and lack half of each one's names.
+  std::vector<std::size_t> places;
+  /// Further ones have found no room. They are news once they do.
+  bool is_cut = false;
+};
+
+/// Notes what is over the limit at that version, the most important first. To stay within
+/// `most_bytes`, the state keeps fewer names for each cause, and then takes no more causes.
+News note_breaches(wire::RuleState& state, std::span<const Breach> breaches, std::int64_t version,
+                   std::size_t most_bytes);
 
 }  // namespace comove::risk

@@ -160,9 +160,12 @@ double RecentGains::gain(Version after) const {
 
 std::optional<RecentGains::Measured> RecentGains::measure(Version after) {
   const std::span<const MovesPtr> moves = history_->moves_after(after);
-  if (moves.empty() || history_->scales().back() == 0) return std::nullopt;
-  if (!usual_.deviation(history_->past(), positions_) || moves.back()->days == 0)
+  if (moves.empty() || history_->is_closed()) return std::nullopt;
+  const auto is_traded = [&](std::uint64_t key) { return history_->knows(key); };
+  if (moves.back()->days == 0 || !usual_.deviation(history_->past(), positions_) ||
+      !usual_.knows_book(is_traded)) {
     return measure_by_window(after);
+  }
   double gain = 0;
   double variance = 0;
   for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
@@ -170,7 +173,7 @@ std::optional<RecentGains::Measured> RecentGains::measure(Version after) {
     if (deviation > 0) gain += step->gain - step->of_gaps;
     variance += deviation * deviation;
   }
-  if (variance == 0) return std::nullopt;
+  if (variance == 0) return measure_by_window(after);
   for_each_extra(after, false, [&](const Step& step, std::uint64_t, double extra) {
     if (step.unit_deviation * step.scale > 0) gain += extra;
   });
@@ -188,12 +191,16 @@ std::optional<RecentGains::Measured> RecentGains::measure_by_window(Version afte
   const auto own = std::ranges::count_if(history_->scales().subspan(first), std::identity{});
   const double deviation = deviation_of(before).value_or(0) * std::sqrt(static_cast<double>(own));
   if (deviation == 0) return std::nullopt;
+  return Measured{gain_in_hours(after), kReturnUnit * deviation};
+}
+
+double RecentGains::gain_in_hours(Version after) const {
   double gain = 0;
   for (auto step = steps_.rbegin(); step != steps_.rend() && step->version > after; ++step) {
     gain += step->gain - step->of_gaps;
   }
   for_each_extra(after, false, [&](const Step&, std::uint64_t, double extra) { gain += extra; });
-  return Measured{kReturnUnit * gain, kReturnUnit * deviation};
+  return kReturnUnit * gain;
 }
 
 std::vector<RecentGains::Name> RecentGains::names(Version after, bool with_gaps) const {

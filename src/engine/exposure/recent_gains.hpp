@@ -59,6 +59,8 @@ class RecentGains {
   // The rest is of the steps after a version that follow() was told is needed.
 
   double gain(Version after) const;
+  /// The same without the gaps.
+  double gain_in_hours(Version after) const;
   /// Empty if there is nothing yet to tell the deviation by.
   std::optional<Measured> measure(Version after);
   /// Each instrument that gained or lost. The symbols last until the next follow().

@@ -25,10 +25,11 @@ ReturnHistory::ReturnHistory(const Tape& tape, const ReturnHistory* earlier, con
       past_(tape.past()),
       moves_reach_(moves.reach()),
       moves_(moves.steps().begin(), moves.steps().end()) {
+  const bool has_no_clock = std::chrono::seconds{tape.settings().step_s()} > 1h;
   for (const TapeEntry& entry : tape.entries()) {
     versions_.push_back(entry.version);
     slices_.push_back(entry.returns);
-    scales_.push_back(entry.scale);
+    scales_.push_back(has_no_clock && entry.returns->largest() > 0 ? 1 : entry.scale);
   }
   if (earlier != nullptr) {
     const auto known = earlier->market().last(overlap(*earlier));

@@ -43,9 +43,20 @@ class ReturnHistory {
   std::size_t places_until(Version version) const;
 
   /// By place, the market's usual size of a return at that time of day, or 0 while it was closed.
+  /// Steps of over an hour have no time of day, and so 1 if anything moved.
   std::span<const std::uint32_t> scales() const { return scales_; }
+  /// At its version.
+  bool is_closed() const {
+    return scales_.empty() || versions_.back() != version_ || scales_.back() == 0;
+  }
   /// The returns of the earlier days. It may be null.
   const std::shared_ptr<const usual::Past>& past() const { return past_; }
+  /// The same history, once those have been read.
+  ReturnHistory with_past(std::shared_ptr<const usual::Past> past) const {
+    ReturnHistory copy = *this;
+    copy.past_ = std::move(past);
+    return copy;
+  }
 
   /// As in LastMoves.
   std::size_t moves_reach() const { return moves_reach_; }

@@ -52,6 +52,11 @@ RecentGains::Need need_of(const wire::Rule& rule, Version version, std::chrono::
   return {std::clamp(counts_after, version - rule.steps() * step, version), rule.in_deviations()};
 }
 
+Verdict verdict_on(const News& news, Verdict::Alerts alerts) {
+  return news.is_cut ? Verdict::not_checked(reasons::kTooManyBreaches, std::move(alerts))
+                     : Verdict::checked(std::move(alerts));
+}
+
 }  // namespace
 
 wire::Alert alert_of(const wire::Rule& rule, wire::Alert::Kind kind, Version version) {
@@ -73,11 +78,13 @@ bool needs_history(const wire::Rule& rule) {
   return rule.when() == wire::Rule::SENSITIVITY || rule.when() == wire::Rule::PNL;
 }
 
-bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
-                         const ReturnHistory* history) {
-  if (rule.when() == wire::Rule::PNL)
-    return history != nullptr && rule.steps() > history->moves_reach();
-  return rule.when() == wire::Rule::MOVE && result.window() < kPeriodsForAMove * result.horizon();
+std::optional<Reason> misfit_of(const wire::Rule& rule, const wire::Result& result,
+                                const ReturnHistory* history) {
+  const bool is_too_short = rule.when() == wire::Rule::PNL
+                                ? history != nullptr && rule.steps() > history->moves_reach()
+                                : rule.when() == wire::Rule::MOVE &&
+                                      result.window() < kPeriodsForAMove * result.horizon();
+  return is_too_short ? std::optional{reasons::kWindowTooShort} : std::nullopt;
 }
 
 void RuleChecker::move_to(const wire::Result& result, std::span<const events::Event> events,
@@ -90,11 +97,12 @@ void RuleChecker::move_to(const wire::Result& result, std::span<const events::Ev
   groups_.move_to(result, history_, std::move(factors));
   names_.assign(result.groups_size(), {});
   members_.assign(result.groups_size(), {});
+  held_groups_.clear();
   former_books_ = std::exchange(books_, {});
 }
 
 bool RuleChecker::needs_start(const wire::Rule& rule) const {
-  return rule.when() == wire::Rule::SENSITIVITY && !rule.book().empty() && !result_->closed() &&
+  return rule.when() == wire::Rule::SENSITIVITY && !rule.book().empty() &&
          !former_books_.contains(rule.book()) && !books_.contains(rule.book());
 }
 
@@ -115,14 +123,32 @@ std::optional<Version> RuleChecker::past_needed(const wire::Rule& rule,
   return known != gains_.end() ? known->second.past_needed(history, need) : need.after;
 }
 
-std::vector<wire::Alert> RuleChecker::check(const wire::Rule& rule,
-                                            std::span<const std::uint64_t> watched,
-                                            const CheckedBook& book, wire::RuleState& state) {
+std::optional<Reason> RuleChecker::obstacle_to(const wire::Rule& rule) const {
   // Money is lost in a closed market too, as by the first prices of a morning.
-  if (rule.when() == wire::Rule::PNL) return check_gain(rule, book, state);
-  if (result_->closed()) return {};
+  if (rule.when() != wire::Rule::PNL) {
+    if (result_->residual() && result_->factors_from() == 0) return reasons::kNoFactors;
+    // A trade can change a figure of a book, although the groups stand still.
+    if (result_->closed() && !is_about_book(rule)) return reasons::kMarketClosed;
+  } else if (rule.in_deviations()) {
+    if (history_->is_closed()) return reasons::kMarketClosed;
+    const std::chrono::seconds step{result_->step_s()};
+    if (history_->past() && history_->moves_after(version_ - step).back()->days > 0) return {};
+    const auto before =
+        history_->scales().first(history_->places_until(version_ - rule.steps() * step));
+    if (std::cmp_less(std::ranges::count_if(before, std::identity{}), kLeastSteps)) {
+      return reasons::kWarmingUp;
+    }
+  }
+  return std::nullopt;
+}
+
+Verdict RuleChecker::check(const wire::Rule& rule, std::span<const std::uint64_t> watched,
+                           const CheckedBook& book, wire::RuleState& state) {
+  if (rule.when() == wire::Rule::PNL && book.positions) return check_gain(rule, book, state);
+  if (const std::optional<Reason> reason = obstacle_to(rule)) return Verdict::not_checked(*reason);
+  if (is_about_book(rule) && !book.positions) return Verdict::checked({});
   const std::vector<bool> groups = concerned(rule, watched, book.positions);
-  if (rule.when() == wire::Rule::EVENT) return check_events(rule, groups, state);
+  if (rule.when() == wire::Rule::EVENT) return Verdict::checked(check_events(rule, groups, state));
   if (rule.when() == wire::Rule::CROWD) return check_crowds(rule, groups, state);
   return check_limit(rule, groups, book.positions, state);
 }
@@ -135,8 +161,15 @@ std::vector<bool> RuleChecker::concerned(const wire::Rule& rule,
   const auto note = [&](std::uint64_t key) {
     if (const auto rank = groups_.rank_of(key)) groups[*rank] = true;
   };
+  if (book) {
+    const auto [held, is_new] = held_groups_.try_emplace(rule.book());
+    if (is_new) {
+      std::ranges::for_each(*book, note, &Position::key);
+      held->second = groups;
+    }
+    groups = held->second;
+  }
   std::ranges::for_each(watched, note);
-  if (book) std::ranges::for_each(*book, note, &Position::key);
   return groups;
 }
 
@@ -203,9 +236,8 @@ RuleChecker::Alerts RuleChecker::end_causes(const wire::Rule& rule, wire::RuleSt
   return alerts;
 }
 
-RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
-                                             const std::vector<bool>& concerned,
-                                             const PositionsPtr& book, wire::RuleState& state) {
+Verdict RuleChecker::check_limit(const wire::Rule& rule, const std::vector<bool>& concerned,
+                                 const PositionsPtr& book, wire::RuleState& state) {
   const std::vector<double> value = values(rule, book);
   std::vector<int> ranks;
   for (int rank = 0; rank < result_->groups_size(); ++rank) {
@@ -226,10 +258,10 @@ RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
     breach.names = {&largest[at], 1};
   }
   Alerts alerts = end_causes(rule, state);
-  const std::vector<std::size_t> news = note_breaches(state, breaches, result_->version());
-  if (news.empty()) return alerts;
+  const News news = note_breaches(state, breaches, result_->version(), state_bytes_);
+  if (news.places.empty()) return verdict_on(news, std::move(alerts));
 
-  const int worst = ranks[news.front()];
+  const int worst = ranks[news.places.front()];
   const wire::Alert::Kind kind = rule.when() == wire::Rule::SHARE  ? wire::Alert::SHARE
                                  : rule.when() == wire::Rule::MOVE ? wire::Alert::MOVE
                                                                    : wire::Alert::SENSITIVITY;
@@ -239,14 +271,13 @@ RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
   alert.set_lasting(true);
   if (kind == wire::Alert::MOVE) alert.set_usual_days(result_->move_days());
   if (kind == wire::Alert::SENSITIVITY) alert.set_usual_days(groups_.deviation(worst).usual_days);
-  for (const std::size_t at : std::span(news).subspan(1))
+  for (const std::size_t at : std::span(news.places).subspan(1))
     alert.add_other_groups(breaches[at].group);
-  return alerts;
+  return verdict_on(news, std::move(alerts));
 }
 
-RuleChecker::Alerts RuleChecker::check_crowds(const wire::Rule& rule,
-                                              const std::vector<bool>& concerned,
-                                              wire::RuleState& state) {
+Verdict RuleChecker::check_crowds(const wire::Rule& rule, const std::vector<bool>& concerned,
+                                  wire::RuleState& state) {
   std::vector<int> ranks;
   std::vector<Breach> breaches;
   for (int rank = 0; rank < result_->groups_size(); ++rank) {
@@ -259,17 +290,19 @@ RuleChecker::Alerts RuleChecker::check_crowds(const wire::Rule& rule,
   }
   rearm(state, result_->version(), result_->step_s());
   Alerts alerts;
-  for (const std::size_t at : note_breaches(state, breaches, result_->version())) {
+  const News news = note_breaches(state, breaches, result_->version(), state_bytes_);
+  for (const std::size_t at : news.places) {
     alerts.emplace_back(alert_on(rule, wire::Alert::CROWD, ranks[at])).set_above(rule.size());
   }
-  return alerts;
+  return verdict_on(news, std::move(alerts));
 }
 
-RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const CheckedBook& book,
-                                            wire::RuleState& state) {
+Verdict RuleChecker::check_gain(const wire::Rule& rule, const CheckedBook& book,
+                                wire::RuleState& state) {
   const std::chrono::seconds step{result_->step_s()};
   const RecentGains::Need need = need_of(rule, version_, step, book.counts_after);
-  if (need.after == version_) return {};
+  // None of its steps counts yet, so it has lost nothing.
+  if (need.after == version_) return Verdict::checked({});
   RecentGains& gains = gains_[rule.book()];
   gains.follow(history_, need, book.positions, book.past);
 
@@ -278,13 +311,24 @@ RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const Checke
   for (wire::RuleState::Cause& cause : *state.mutable_causes()) {
     if (cause.ended() == 0 && left + kRearmSteps * step <= version_) cause.set_ended(count(left));
   }
+  std::optional<Reason> obstacle = obstacle_to(rule);
   std::optional<RecentGains::Measured> found = RecentGains::Measured{gains.gain(need.after), 1};
-  if (rule.in_deviations()) found = gains.measure(need.after);
+  if (rule.in_deviations()) found = obstacle ? std::nullopt : gains.measure(need.after);
+  // A book that has lost nothing passes, whatever its deviation.
+  if (!found && !obstacle && -gains.gain_in_hours(need.after) > kLeastMoney) {
+    obstacle = reasons::kNoDeviation;
+  }
+  Alerts alerts = end_causes(rule, state);
+  // No loss of a closed market counts in deviations, so that ends a breach.
+  if (obstacle && obstacle != reasons::kMarketClosed) {
+    return Verdict::not_checked(*obstacle, std::move(alerts));
+  }
   const bool is_over =
       found && -found->gain > std::max(rule.above() * found->deviation, kLeastMoney);
   const Breach breach;
-  Alerts alerts = end_causes(rule, state);
-  if (note_breaches(state, {&breach, is_over ? 1U : 0U}, result_->version()).empty()) return alerts;
+  const News news = note_breaches(state, {&breach, is_over ? 1U : 0U}, count(version_), SIZE_MAX);
+  if (obstacle) return Verdict::not_checked(*obstacle, std::move(alerts));
+  if (news.places.empty()) return Verdict::checked(std::move(alerts));
 
   wire::Alert& alert = alerts.emplace_back(alert_of(rule, wire::Alert::PNL, version_));
   alert.set_value(found->gain);
@@ -296,7 +340,7 @@ RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const Checke
     alert.set_usual_days(found->usual_days);
   }
   blame(gains.names(need.after, !rule.in_deviations()), alert);
-  return alerts;
+  return Verdict::checked(std::move(alerts));
 }
 
 void RuleChecker::blame(std::vector<RecentGains::Name> names, wire::Alert& alert) {

@@ -12,6 +12,7 @@
 #include "exposure/causes.hpp"
 #include "exposure/exposure.hpp"
 #include "exposure/recent_gains.hpp"
+#include "exposure/verdict.hpp"
 
 namespace comove::risk {
 
@@ -27,9 +28,10 @@ inline bool covers_each_book(const wire::Rule& rule) {
 /// Whether it cannot be checked without the market's returns.
 bool needs_history(const wire::Rule& rule);
 
-/// Whether the rule could never fire in a view like that of the result. `history` may be null.
-bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
-                         const ReturnHistory* history);
+/// What would keep the rule from being checked in any view like that of the result. `history` may
+/// be null.
+std::optional<Reason> misfit_of(const wire::Rule& rule, const wire::Result& result,
+                                const ReturnHistory* history);
 
 /// A rule's book at the version that is checked.
 struct CheckedBook {
@@ -62,13 +64,19 @@ class RuleChecker {
   std::optional<Version> past_needed(const wire::Rule& rule, const ReturnHistory& history,
                                      std::chrono::seconds step, Version counts_after) const;
 
-  /// `watched` are the keys of the rule's symbols.
-  std::vector<wire::Alert> check(const wire::Rule& rule, std::span<const std::uint64_t> watched,
-                                 const CheckedBook& book, wire::RuleState& state);
+  /// From now on no state grows past about so many bytes.
+  void limit_states(std::size_t bytes) { state_bytes_ = bytes; }
+
+  /// `watched` are the keys of the rule's symbols. For a rule that covers each book and names none,
+  /// it only tells whether the market lets its books be checked.
+  Verdict check(const wire::Rule& rule, std::span<const std::uint64_t> watched,
+                const CheckedBook& book, wire::RuleState& state);
 
  private:
-  using Alerts = std::vector<wire::Alert>;
+  using Alerts = Verdict::Alerts;
 
+  /// Why this version's market lets no rule with those terms be checked, whatever its book.
+  std::optional<Reason> obstacle_to(const wire::Rule& rule) const;
   /// By rank, whether the rule is about the group.
   std::vector<bool> concerned(const wire::Rule& rule, std::span<const std::uint64_t> watched,
                               const PositionsPtr& book);
@@ -80,17 +88,18 @@ class RuleChecker {
   wire::Alert alert_on(const wire::Rule& rule, wire::Alert::Kind kind, int rank);
   Alerts end_causes(const wire::Rule& rule, wire::RuleState& state) const;
 
-  Alerts check_limit(const wire::Rule& rule, const std::vector<bool>& concerned,
-                     const PositionsPtr& book, wire::RuleState& state);
-  Alerts check_crowds(const wire::Rule& rule, const std::vector<bool>& concerned,
-                      wire::RuleState& state);
-  Alerts check_gain(const wire::Rule& rule, const CheckedBook& book, wire::RuleState& state);
+  Verdict check_limit(const wire::Rule& rule, const std::vector<bool>& concerned,
+                      const PositionsPtr& book, wire::RuleState& state);
+  Verdict check_crowds(const wire::Rule& rule, const std::vector<bool>& concerned,
+                       wire::RuleState& state);
+  Verdict check_gain(const wire::Rule& rule, const CheckedBook& book, wire::RuleState& state);
   void blame(std::vector<RecentGains::Name> names, wire::Alert& alert);
   Alerts check_events(const wire::Rule& rule, const std::vector<bool>& concerned,
                       wire::RuleState& state);
   void remember_members();
 
   std::size_t most_members_;
+  std::size_t state_bytes_ = SIZE_MAX;
   const wire::Result* result_ = nullptr;
   Version version_;
   std::span<const events::Event> events_;
@@ -100,6 +109,8 @@ class RuleChecker {
   std::vector<std::vector<std::uint32_t>> members_;
   /// The same, as an alert names them.
   std::vector<std::string> names_;
+  /// By the id of a book that many rules may name: whether each group holds one of its names.
+  absl::flat_hash_map<std::string, std::vector<bool>> held_groups_;
   /// By id, the books that this result has needed, and those that only the last one has.
   std::map<std::string, GainSeries> books_;
   std::map<std::string, GainSeries> former_books_;

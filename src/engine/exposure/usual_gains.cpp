@@ -11,7 +11,7 @@
 namespace comove::risk {
 namespace {
 
-constexpr std::size_t kLeastSteps = 20;
+constexpr double kMostUnknown = 0.1;
 /// Rows lie far apart, so the start of each is fetched this many rows early.
 constexpr std::size_t kRowsAhead = 12;
 constexpr std::size_t kFetchedReturns = 160;
@@ -37,17 +37,25 @@ void add_rows(std::span<const Row> rows, std::span<double> gains) {
   });
 }
 
-void add_gains(const usual::Past& past, const Positions& positions, std::span<double> gains) {
+/// Adds to `unknown` the keys that no day has.
+void add_gains(const usual::Past& past, const Positions& positions, std::span<double> gains,
+               absl::flat_hash_set<std::uint64_t>& unknown) {
   std::vector<Row> rows;
+  std::vector<bool> is_known(positions.size());
   for (std::size_t number = 0; number < past.days(); ++number) {
     const usual::Day& day = past.day(number);
     rows.clear();
-    for (const Position& position : positions) {
-      const std::span<const usual::Packed> returns = day.returns(position.key);
-      if (!returns.empty()) rows.push_back({returns.data(), position.value});
+    for (std::size_t at = 0; at < positions.size(); ++at) {
+      const std::span<const usual::Packed> returns = day.returns(positions[at].key);
+      if (returns.empty()) continue;
+      rows.push_back({returns.data(), positions[at].value});
+      is_known[at] = true;
     }
     add_rows(rows, gains.first(day.samples().size()));
     gains = gains.subspan(day.samples().size());
+  }
+  for (std::size_t at = 0; at < positions.size(); ++at) {
+    if (!is_known[at]) unknown.insert(positions[at].key);
   }
 }
 
@@ -71,11 +79,31 @@ std::optional<double> UsualGains::deviation(const std::shared_ptr<const usual::P
   const Positions changes = has_same_days ? difference(*former, *positions) : Positions{};
   // Sums that are only ever added to would keep some rounding of what has been sold.
   const bool is_anew = !has_same_days || 2 * changes.size() >= positions->size();
-  if (is_anew) gains_.assign(past->samples().size(), 0);
-  add_gains(*past, is_anew ? *positions : changes, gains_);
+  if (is_anew) {
+    gains_.assign(past->samples().size(), 0);
+    unknown_.clear();
+  }
+  add_gains(*past, is_anew ? *positions : changes, gains_, unknown_);
+  of_unknown_.clear();
+  known_gross_ = 0;
+  for (const Position& position : *positions) {
+    if (!unknown_.empty() && unknown_.contains(position.key)) {
+      of_unknown_.push_back({position.key, position.value});
+    } else {
+      known_gross_ += std::abs(position.value);
+    }
+  }
   std::vector<double> scaled = gains_;
   for (std::size_t i = 0; i < scaled.size(); ++i) scaled[i] /= past->samples()[i].scale;
-  return deviation_ = deviation_of(scaled);
+  deviation_ = deviation_of(scaled);
+  if (deviation_ == 0.0) deviation_.reset();
+  return deviation_;
+}
+
+bool UsualGains::knows_book(absl::FunctionRef<bool(std::uint64_t key)> is_traded) const {
+  double gross = 0;
+  for (const Position& it : of_unknown_) gross += is_traded(it.key) ? std::abs(it.value) : 0;
+  return gross <= kMostUnknown * known_gross_;
 }
 
 }  // namespace comove::risk

@@ -42,7 +42,10 @@ std::string own_id(const users::Caller& who, std::string_view name) {
 }
 
 std::string id_meant(const users::Caller& who, std::string_view name) {
-  return documents::name_of(name) == name ? own_id(who, name) : std::string{name};
+  const std::string_view bare = documents::name_of(name);
+  if (bare == name) return own_id(who, name);
+  // What was made before the cluster was secured has no owner in its id.
+  return std::string{owner_in(name) == users::kAnyone ? bare : name};
 }
 
 std::string_view owner_in(std::string_view id) {

@@ -49,6 +49,7 @@ Service::Parts::Parts(Service& service)
     : attachments(service.env_, service.cluster_, service.self_.name),
       books(service.env_, attachments, service.aliases_, [&service] { service.tell_news(); }),
       alerts(attachments, [&service] { service.tell_news(); }),
+      rules(service.cluster_.credentials.secured()),
       market(service.env_, service.cluster_, service.self_.name,
              {.on_news = [&service] { service.tell_news(); },
               .on_rewind = [this] { alerter.start_again(); }}),
@@ -78,8 +79,16 @@ void Service::take(const std::vector<std::string>& keys) {
   const auto is_of_books = [](const std::string& key) {
     return key.starts_with(kBookPrefix) || key.starts_with(kTradesPrefix);
   };
-  if (std::ranges::any_of(keys, is_of_books)) parts().books.take(catalog_.copy(), keys);
+  bool has_new_access = false;
+  if (std::ranges::any_of(keys, is_of_books)) {
+    const std::uint64_t before = parts().books.access_changes();
+    parts_->books.take(catalog_.copy(), keys);
+    has_new_access = parts_->books.access_changes() != before;
+  }
   for (const std::string& key : keys) {
+    if (has_new_access && key.starts_with(kBookPrefix)) {
+      parts_->alerter.take_book(key.substr(kBookPrefix.size()));
+    }
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
     if (key == factors::kFittedKey) parts().fitter.review(parts().market.usual().past());
@@ -127,9 +136,12 @@ Service::Status Service::status() {
   Status status;
   const std::size_t rules = parts_->alerter.checked_rules();
   if (rules > 0 || parts_->alerter.is_sender()) status.text = fmt::format("checks {} rules", rules);
-  status.stopped_rules = parts_->alerter.describe_stopped();
-  if (const std::size_t held = parts_->alerter.held_rules(); held > 0) {
-    status.trouble = fmt::format("{} rules are stopped until their destinations take alerts", held);
+  for (const auto& [reason, count] : parts_->alerter.stopped_rules()) {
+    status.stopped_rules +=
+        fmt::format("{}{} ({})", status.stopped_rules.empty() ? "" : ", ", count, reason);
+    if (reason != reasons::kUndelivered.text) continue;
+    status.trouble =
+        fmt::format("{} rules are stopped until their destinations take alerts", count);
   }
   if (!parts_->alerter.is_sender()) return status;
   const wire::Alerting recorded = alerting();

@@ -25,7 +25,7 @@ class Service {
     std::size_t undelivered_alerts = 0;
     /// What keeps alerts from their owners until an operator acts, or else empty text.
     std::string trouble;
-    /// As Alerter::describe_stopped() gives it.
+    /// How many rules are interrupted for each reason, or empty text. It names no rule or owner.
     std::string stopped_rules;
   };
 

@@ -10,6 +10,7 @@
 #include <set>
 #include <utility>
 
+#include "events/lineage.hpp"
 #include "risk/json.hpp"
 #include "screen/json.hpp"
 #include "view/digest.hpp"
@@ -20,6 +21,7 @@ namespace {
 using Breaches = std::vector<std::string>;
 
 constexpr std::int64_t kRearmSteps = 30;
+constexpr std::int64_t kStaleSteps = 4;
 
 double value_of(const wire::Rule& rule, const wire::Group& group, const risk::Values& book) {
   if (group.rests_on() != 0 && group.members_size() < 10) return 0;
@@ -49,7 +51,9 @@ struct Raised {
         for (const std::size_t at : std::exchange(open[is_of_outage], {})) {
           interruptions[at].second = alert.version();
         }
-      } else if (alert.kind() != wire::Alert::ENDED) {
+      } else if (alert.kind() == wire::Alert::ENDED) {
+        ends[alert.since()].push_back(alert.version());
+      } else {
         groups.emplace(alert.version(), alert.group());
         for (const std::uint64_t group : alert.other_groups())
           groups.emplace(alert.version(), group);
@@ -65,6 +69,8 @@ struct Raised {
   /// Versions and ids.
   std::multiset<std::pair<std::int64_t, std::uint64_t>> groups;
   std::vector<std::pair<std::int64_t, std::int64_t>> interruptions;
+  /// By the version of an alert, those that its ends give.
+  std::map<std::int64_t, std::vector<std::int64_t>> ends;
 };
 
 /// A group that a rule has fired for.
@@ -73,6 +79,7 @@ struct Cause {
         std::int64_t version)
       : group(first.id()),
         names(first.members().begin(), first.members().end()),
+        since(version),
         last_over(version) {
     const auto order = [&](const std::string& name) -> std::pair<double, std::uint64_t> {
       if (rule.when() == wire::Rule::MOVE) return {0, symbol_key(name) % (1ULL << 32)};
@@ -91,27 +98,71 @@ struct Cause {
 
   std::uint64_t group;
   std::vector<std::string> names;
+  std::int64_t since;
   std::int64_t last_over;
   bool is_gone = false;
   /// It may have been rearmed amid an interruption, and another cause explains each silence since.
   bool is_doubtful = false;
 };
 
+/// Each version with quotes after `last`, and before the result's, was missed and must be told.
+bool hides_a_skip(const Raised& raised, std::int64_t last, const wire::Result& result) {
+  const auto lineage = events::Lineage::of(result);
+  for (std::int64_t version = last + 1; version < result.version(); ++version) {
+    const bool had_quotes =
+        version <= result.follows() ||
+        lineage.gap_from(to_version(version), 1s).cause != events::Gap::Cause::kNoQuotes;
+    if (had_quotes && !raised.was_interrupted(version, version)) return true;
+  }
+  return false;
+}
+
+/// `last_over` is by the version of an alert, and `checked` has the versions with a result.
+void audit_ends(const std::string& name, Raised& raised,
+                const std::map<std::int64_t, std::int64_t>& last_over,
+                const std::set<std::int64_t>& checked, Breaches& breaches) {
+  const auto note = [&](std::int64_t since, std::string_view what) {
+    breaches.push_back(fmt::format("rule {}, the alert of {}: {}", name, since, what));
+  };
+  for (const auto& [since, last] : last_over) {
+    const std::vector<std::int64_t> ends = std::exchange(raised.ends[since], {});
+    if (ends.size() > 1) note(since, "its end came twice");
+    const auto under = checked.upper_bound(last);
+    const std::int64_t end = under != checked.end() ? *under : last + 1;
+    // A checker that has missed versions ends a breach by those that it has seen.
+    if (raised.was_interrupted(since, end + kRearmSteps)) continue;
+    if (!ends.empty() &&
+        (ends[0] < end || (under != checked.end() && ends[0] > end &&
+                           checked.lower_bound(end + kRearmSteps) != checked.end()))) {
+      note(since, "its end is false");
+    }
+    if (ends.empty() && checked.lower_bound(end + kRearmSteps) != checked.end()) {
+      note(since, "its end was lost");
+    }
+  }
+  for (const auto& [since, ends] : raised.ends) {
+    if (!ends.empty() && checked.lower_bound(since) != checked.end())
+      note(since, "an end of no alert");
+  }
+}
+
 void audit_rule(const AlertHistory& history, const std::string& name,
                 const std::vector<wire::Result>& results, std::int64_t until, Breaches& breaches) {
   const auto& [rule, after] = history.rules.at(name);
   Raised raised(history, name);
   std::list<Cause> causes;
+  std::map<std::int64_t, std::int64_t> last_over;
+  std::set<std::int64_t> checked;
   for (const wire::Result& result : results) {
     const std::int64_t version = result.version();
     if (result.view() != rule.view() || version <= after || version > until) continue;
     const auto note = [&](std::string_view what) {
       breaches.push_back(fmt::format("rule {} at {}: {}", name, version, what));
     };
-    if (version > std::max(result.follows(), after) + 1 && result.gaps().empty() &&
-        !raised.was_interrupted(version - 1, version - 1)) {
+    if (hides_a_skip(raised, checked.empty() ? after : *checked.rbegin(), result)) {
       note("a skip was not told");
     }
+    checked.insert(version);
     // A checker that has missed versions may have kept a cause for longer, or for less long.
     const auto is_sure = [&](const Cause& it) {
       return !it.is_doubtful && version - it.last_over <= kRearmSteps &&
@@ -142,12 +193,18 @@ void audit_rule(const AlertHistory& history, const std::string& name,
         carried.push_back(&cause);
       }
     }
-    for (Cause* cause : carried) cause->last_over = version;
+    for (Cause* cause : carried) last_over[cause->since] = cause->last_over = version;
+    if (!fired.empty()) last_over[version] = version;
     std::erase_if(causes, [](const Cause& it) { return it.is_gone; });
     causes.splice(causes.end(), fired);
   }
   for (const auto& [version, group] : raised.groups) {
     if (version <= until) breaches.push_back(fmt::format("rule {} at {}: invented", name, version));
+  }
+  audit_ends(name, raised, last_over, checked, breaches);
+  const std::int64_t last = checked.empty() ? after : *checked.rbegin();
+  if (until > last + kStaleSteps && !raised.was_interrupted(until, until)) {
+    breaches.push_back(fmt::format("rule {} after {}: a silence was not told", name, last));
   }
 }
 

@@ -27,7 +27,8 @@ struct AlertHistory {
   std::map<std::string, std::vector<std::string>> taken;
 };
 
-/// The breaches, given the log's results up to some time before the history ends.
+/// Each version must be passed, alerted or told as missed, and each breach must end once.
+/// Returns the breaches of that, given the log's results up to some time before the history ends.
 std::vector<std::string> audit_alerts(const AlertHistory& history,
                                       const std::vector<wire::Result>& results, Version until);
 

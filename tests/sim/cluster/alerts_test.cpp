@@ -114,9 +114,23 @@ TEST(Alerts, ThatWereFoundInAFloodAreRecordedOnceAndInOrderThoughTheirSenderDies
   leave_found(firm, 20);
   const std::size_t all = risk::found_bytes(firm.catalog());
   firm.restart_services();
-  ASSERT_TRUE(firm.world.run_until([&] { return risk::found_bytes(firm.catalog()) < all; }, 10s));
-  ASSERT_GT(risk::found_bytes(firm.catalog()), all / 2);
-  firm.holder().kill();
+  // Others may hear of several changes at once, so this goes by the sender's own copy.
+  std::size_t left = all;
+  std::size_t sender = 0;
+  const auto has_begun = [&] {
+    for (sender = 0; sender < kHosts.size(); ++sender) {
+      risk::Service& service = *firm.services.at(sender);
+      left = risk::found_bytes(service.catalog().copy());
+      const auto lease = service.catalog().copy().find(risk::kShardPrefix + "0");
+      const std::string& name = firm.cluster.with_role(RoleKind::kPublisher)[sender]->name;
+      if (left < all && risk::value_in<wire::RuleShard>(lease).holder() == name) return true;
+    }
+    return false;
+  };
+  firm.world.run_for(1ms);
+  ASSERT_TRUE(firm.world.run_until(has_begun, 10s));
+  ASSERT_GT(left, all / 2);
+  firm.world.machine(kHosts.at(sender)).kill();
   const std::vector<wire::Alert> alerts = recorded_for_finder(firm);
   ASSERT_EQ(alerts.size(), 20'000);
   for (std::int64_t version = 0; const wire::Alert& alert : alerts) {
@@ -142,6 +156,7 @@ TEST(Alerts, ThatALostLogMayHaveSentAreToldAsAnInterruption) {
 wire::Alert to_dead(const std::string& rule) {
   wire::Alert alert;
   alert.set_rule(rule);
+  alert.set_owner(rule);
   alert.add_to("dead");
   return alert;
 }
@@ -166,7 +181,6 @@ TEST(Alerts, OfAFloodingRuleGoOnWithoutItsDestinationAndThoseOfOtherOwnersNeverS
   RiskFirm firm(1);
   firm.world.run_for(3s);
   wire::Alert others = to_dead("1");
-  others.set_owner("other");
   firm.flood(others, 1, 2 * risk::kMostUndeliveredOfOne);
   firm.flood(to_dead("0"), 1, risk::kMostUndelivered);
   firm.world.run_for(10s);
@@ -187,6 +201,49 @@ TEST(Alerts, OfAFloodingRuleGoOnWithoutItsDestinationAndThoseOfOtherOwnersNeverS
   EXPECT_THAT(firm.seen.taken["sound"], Not(Contains(HasSubstr("undelivered"))));
 }
 
+TEST(Alerts, OfManyRulesThatFloodADeadDestinationTogetherPauseToo) {
+  RiskFirm firm(1);
+  firm.world.run_for(3s);
+  wire::Alert alert = to_dead("0");
+  alert.set_rule("x");
+  firm.flood(alert, 1, risk::kMostUndelivered + 1);
+  firm.world.run_for(10s);
+  EXPECT_EQ(firm.stopped(), "1 (too many undelivered)");
+}
+
+TEST(Alerts, OfOneResultThatPassAChangeAreRecordedOnceThoughTheirHolderDies) {
+  RiskFirm firm(1);
+  firm.world.run_for(6s);
+  wire::Rule rule = firm.seen.rules.at("3").terms;
+  rule.set_when(wire::Rule::CROWD);
+  rule.set_size(2);
+  rule.set_book("alpha");
+  firm.write(risk::kRulePrefix + "small", &rule);
+  // Each alert has these bytes, as it would the long names of a large group.
+  rule.add_to(std::string(Catalog::kMaxChangeBytes / 8, 'x'));
+  firm.write(risk::kRulePrefix + "large", &rule);
+  const auto begun = [&] {
+    return risk::value_in<wire::RuleState>(firm.catalog().find(risk::kRuleStatePrefix + "large"))
+        .begun();
+  };
+  ASSERT_TRUE(firm.world.run_until([&] { return begun() != 0; }, 5s));
+  const std::int64_t version = begun();
+  Machine& holder = firm.holder(risk::shard_of("alpha"));
+  holder.kill();
+  firm.world.run_for(3s);
+  holder.reboot();
+  firm.world.run_for(3s);
+  const auto groups_of = [&](const std::string& name) {
+    std::multiset<std::uint64_t> groups;
+    for (const wire::Alert& alert : firm.alerts([&](auto& it) { return it.rule() == name; })) {
+      if (alert.version() <= version) groups.insert(alert.group());
+    }
+    return groups;
+  };
+  EXPECT_GT(groups_of("large").size(), 2);
+  EXPECT_EQ(groups_of("large"), groups_of("small"));
+}
+
 TEST(Alerts, OfOneOwnerOutlastAnothersFlood) {
   RiskFirm firm(1);
   firm.world.run_for(3s);
@@ -203,6 +260,8 @@ TEST(Alerts, OfOneOwnerOutlastAnothersFlood) {
     return reader.alerts().after(after, SIZE_MAX, is_own).value().size();
   };
   EXPECT_EQ(inbox("quiet"), 3);
+  const std::uint64_t dropped = reader.alerts().dropped_through("quiet", reader.alerting()).value();
+  EXPECT_EQ(dropped % (24h / 1us), 0) << "it tells nothing of the others' alerts";
   EXPECT_THAT(inbox("noisy"), testing::AllOf(testing::Gt(1000), testing::Lt(1100)));
 }
 
@@ -271,9 +330,10 @@ TEST(Alerts, AreTheSameIfCheckingPausesAfterEveryRule) {
     if (risk::Rule(entry, {}).terms.when() == wire::Rule::MOVE) rules.take(key, &entry, {});
   }
   int pauses = 0;
+  const risk::Evaluation::Limits limits;
   const auto outcomes = [&](Duration slice) {
     risk::Evaluation evaluation(*env, {catalog, rules, firm.services[0]->books(), *market},
-                                rules.by_view(), 1s, {});
+                                rules.by_view(), limits, {});
     while (!evaluation.advance(Version::max(), {}, slice)) ++pauses;
     std::vector<std::string> found;
     for (const auto& [rule, state, alerts] : evaluation.outcomes()) {
@@ -312,6 +372,27 @@ TEST(AlertSabotage, ARuleThatFiresWithNoAlertRecordedIsCaught) {
 
 TEST(AlertSabotage, AlertsThatAreNotLeftForTheSenderAreCaught) {
   EXPECT_THAT(run_without(risk::kFoundPrefix), Contains(HasSubstr("lost")));
+}
+
+/// The breaches of a run whose ends are edited so.
+std::vector<std::string> run_with_ends(const std::function<void(wire::Alert&)>& edit) {
+  RiskFirm firm(1, [&](wire::CatalogChange& change) {
+    edit_alerts(change, [&](wire::Alert& alert) {
+      if (alert.kind() == wire::Alert::ENDED) edit(alert);
+    });
+  });
+  firm.world.run_for(45s);
+  return firm.audit();
+}
+
+TEST(AlertSabotage, AnEndThatIsNotRecordedIsCaught) {
+  EXPECT_THAT(run_with_ends([](wire::Alert& end) { end.set_rule("another"); }),
+              Contains(HasSubstr("its end was lost")));
+}
+
+TEST(AlertSabotage, AnEndWhileTheBreachLastsIsCaught) {
+  EXPECT_THAT(run_with_ends([](wire::Alert& end) { end.set_version(end.since()); }),
+              Contains(HasSubstr("its end is false")));
 }
 
 TEST(AlertSabotage, ADeliveryThatIsNotedBeforeItIsMadeIsCaught) {

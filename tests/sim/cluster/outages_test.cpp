@@ -5,7 +5,9 @@
 namespace comove::sim {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using Words = std::vector<std::string>;
 
@@ -85,26 +87,112 @@ TEST(ASkip, ThatShardsTellOfInTurnIsOneNotice) {
   EXPECT_THAT(firm.notices("ann"), ElementsAre("skipped", "ended"));
 }
 
-TEST(OutageSabotage, OneThatIsNeverToldIsCaught) {
-  TwoOwners firm(1, [](wire::CatalogChange& change) {
-    for (wire::CatalogEntry& entry : *change.mutable_writes()) {
-      if (!entry.key().starts_with(risk::kAlertPrefix)) continue;
-      std::string& bytes =
-          *(entry.value().empty() ? entry.mutable_attachment() : entry.mutable_value());
-      wire::AlertPage page;
-      page.ParseFromString(bytes);
-      for (wire::Alert& alert : *page.mutable_alerts()) {
-        if (alert.rule().empty()) alert.set_owner("nobody");
-      }
-      bytes = page.SerializeAsString();
-    }
+void hide_notices(wire::CatalogChange& change) {
+  edit_alerts(change, [](wire::Alert& alert) {
+    if (alert.rule().empty()) alert.set_owner("nobody");
   });
-  firm.stop_judges(15s);
-  firm.world.run_for(25s);
-  EXPECT_THAT(firm.audit(), testing::Contains(testing::HasSubstr("a skip was not told")));
 }
 
-TEST(AUsualClose, IsToldOnlyIfTheMarketDoesNotOpen) {
+/// Whether it is the lease of the shard that has the book's rules.
+bool is_of_alpha(const wire::CatalogEntry& entry) {
+  return entry.key() == risk::kShardPrefix + std::to_string(risk::shard_of("alpha"));
+}
+
+/// Waits until the shards have been shared out.
+void part_sender_from_alpha(RiskFirm& firm) {
+  firm.world.run_for(6s);
+  ASSERT_NE(firm.holder_of(0), firm.holder_of(risk::shard_of("alpha")));
+}
+
+TEST(ALag, OfAHolderThatBeatsAndRecordsNothingIsToldOnce) {
+  TwoOwners firm(1);
+  part_sender_from_alpha(firm);
+  firm.lose_changes(is_of_alpha);
+  firm.world.run_for(risk::Progress::kMostLag + 4s);
+  for (const char* owner : {"ann", "bob"}) EXPECT_THAT(firm.notices(owner), ElementsAre("behind"));
+  EXPECT_THAT(firm.stopped(), HasSubstr("(behind)"));
+  firm.world.run_for(10s);
+  firm.world.network().inspector = nullptr;
+  firm.world.run_for(10s);
+  for (const char* owner : {"ann", "bob"}) {
+    EXPECT_THAT(firm.notices(owner), ElementsAre("behind", "ended"));
+  }
+  EXPECT_EQ(firm.stopped(), "");
+  EXPECT_THAT(firm.audit(), IsEmpty());
+}
+
+TEST(ALagSabotage, OneThatIsNotToldIsCaught) {
+  const auto breaches = [](const RiskFirm::Spoiler& spoil) {
+    TwoOwners firm(1, spoil);
+    part_sender_from_alpha(firm);
+    firm.lose_changes(is_of_alpha);
+    firm.world.run_for(25s);
+    return firm.audit();
+  };
+  EXPECT_THAT(breaches({}), IsEmpty());
+  EXPECT_THAT(breaches(hide_notices), Contains(HasSubstr("was lost")));
+}
+
+TEST(ASkip, IsNotOverUntilEveryShardHasPassedIt) {
+  TwoOwners firm(1);
+  part_sender_from_alpha(firm);
+  firm.lose_changes(is_of_alpha);
+  firm.stop_judges(4s);
+  ASSERT_TRUE(firm.world.run_until([&] { return !firm.notices("ann").empty(); }, 10s));
+  firm.world.run_for(10s);
+  EXPECT_THAT(firm.notices("ann"), testing::SizeIs(1));
+  firm.world.network().inspector = nullptr;
+  firm.world.run_for(10s);
+  EXPECT_THAT(firm.notices("ann"), ElementsAre(testing::_, "resumed"));
+}
+
+TEST(AnOutageOfManyOwners, TakesSeveralChangesAndTellsEachOnce) {
+  constexpr int kOwners = 1500;
+  RiskFirm firm(1);
+  wire::Rule rule = firm.seen.rules.at("3").terms;
+  rule.set_above(1e9);
+  rule.clear_to();
+  // An owner's entry and notice each name all the destinations of their rules.
+  wire::Rule wide = rule;
+  for (int number = 0; number < 32; ++number) wide.add_to(fmt::format("{:064}", number));
+  wide.set_view("none");
+  wire::CatalogChange change;
+  for (int number = 0; number < kOwners; ++number) {
+    for (wire::Rule* each : {&rule, &wide}) {
+      each->set_owner(fmt::format("user:{}", number));
+      risk::add_write(change, risk::kRulePrefix + each->view() + "@" + each->owner(), each);
+    }
+    if (number % 500 == 499) firm.make(std::exchange(change, {}));
+  }
+  firm.seen.rules.clear();
+  firm.world.run_for(6s);
+  for (const char* judge : {"judge-1", "judge-2"}) {
+    firm.scenario.faults.inject(Fault::kKill, judge, 20s);
+  }
+  firm.world.run_for(9s);
+  std::multiset<std::string> told;
+  for (const wire::Alert& notice : firm.alerts([](auto& it) { return it.rule().empty(); })) {
+    if (notice.to_size() == wide.to_size()) told.insert(notice.owner());
+  }
+  EXPECT_EQ(told.size(), kOwners);
+  EXPECT_EQ(std::ranges::adjacent_find(told), told.end());
+}
+
+TEST(OutageSabotage, OneThatLastsAndIsNotToldIsCaught) {
+  TwoOwners firm(1, hide_notices);
+  firm.stop_judges(15s);
+  firm.world.run_for(10s);
+  EXPECT_THAT(firm.audit(), Contains(HasSubstr("a silence was not told")));
+}
+
+TEST(OutageSabotage, OneThatIsNeverToldIsCaught) {
+  TwoOwners firm(1, hide_notices);
+  firm.stop_judges(15s);
+  firm.world.run_for(25s);
+  EXPECT_THAT(firm.audit(), Contains(HasSubstr("a skip was not told")));
+}
+
+TEST(AUsualClose, ExcusesNeitherAMarketThatDoesNotOpenNorVersionsThatAreSkipped) {
   TwoOwners firm(1);
   firm.stop_judges(110s);
   const Version stop = firm.scenario.now();
@@ -124,9 +212,12 @@ TEST(AUsualClose, IsToldOnlyIfTheMarketDoesNotOpen) {
   firm.seen.taken.clear();
   firm.world.run_for(30s);
   EXPECT_THAT(firm.notices("ann"), ElementsAre("not opened"));
+  EXPECT_THAT(firm.notices("bob"), IsEmpty());
+  EXPECT_FALSE(risk::is_excused("ann", firm.catalog()));
+  EXPECT_TRUE(risk::is_excused("bob", firm.catalog()));
   firm.world.run_for(30s);
   EXPECT_THAT(firm.notices("ann"), ElementsAre("not opened", "resumed"));
-  EXPECT_THAT(firm.notices("bob"), IsEmpty());
+  EXPECT_THAT(firm.notices("bob"), ElementsAre("skipped", "resumed")) << "they had quotes";
   EXPECT_TRUE(firm.catalog().starting_with(risk::kOutagePrefix).empty());
 }
 

@@ -45,6 +45,20 @@ class Trader {
   Handle timer_;
 };
 
+/// Edits each alert that the change records.
+inline void edit_alerts(wire::CatalogChange& change,
+                        const std::function<void(wire::Alert&)>& edit) {
+  for (wire::CatalogEntry& entry : *change.mutable_writes()) {
+    if (!entry.key().starts_with(risk::kAlertPrefix) || entry.removed()) continue;
+    std::string& bytes =
+        *(entry.value().empty() ? entry.mutable_attachment() : entry.mutable_value());
+    wire::AlertPage page;
+    page.ParseFromString(bytes);
+    std::ranges::for_each(*page.mutable_alerts(), edit);
+    bytes = page.SerializeAsString();
+  }
+}
+
 /// A settled cluster, its publishers' services on hosts of their own, a book and 60 rules.
 struct RiskFirm {
   using Spoiler = std::function<void(wire::CatalogChange&)>;
@@ -177,6 +191,37 @@ struct RiskFirm {
     std::string all;
     for (risk::Service* service : services) all += service->status().trouble;
     return all;
+  }
+
+  /// The rules that they report as interrupted.
+  std::string stopped() {
+    std::string all;
+    for (risk::Service* service : services) all += service->status().stopped_rules;
+    return all;
+  }
+
+  /// The recorded alerts that pass, as the last service has them.
+  std::vector<wire::Alert> alerts(const risk::AlertLog::Filter& filter) {
+    std::optional<risk::AlertLog::Alerts> found;
+    risk::AlertLog& log = services[2]->alerts();
+    world.run_until([&] { return (found = log.after(0, SIZE_MAX, filter)).has_value(); }, 5s);
+    std::vector<wire::Alert> copies;
+    for (const wire::Alert* alert : found.value()) copies.push_back(*alert);
+    return copies;
+  }
+
+  /// From now on, no change with a write that passes is made.
+  void lose_changes(std::function<bool(const wire::CatalogEntry&)> is_lost) {
+    world.network().inspector = [is_lost = std::move(is_lost), others = world.network().inspector](
+                                    auto& from, auto& to, wire::Message& message) {
+      wire::CatalogMessage inner;
+      inner.ParseFromString(message.catalog());
+      if (std::ranges::any_of(inner.change().writes(), is_lost)) {
+        inner.mutable_change()->add_conditions()->set_revision(1);
+        message.set_catalog(inner.SerializeAsString());
+      }
+      return !others || others(from, to, message);
+    };
   }
 
   std::string holder_of(std::size_t shard) const {

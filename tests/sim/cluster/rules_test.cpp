@@ -52,17 +52,19 @@ class Rules : public testing::Test {
     return firm_.catalog().find(risk::kBookPrefix + id)->sealed();
   }
 
-  /// It fires for any group in which the book has a position.
+  /// It fires for any group in which the book has a position. Without one it covers each.
   void put_rule(const std::string& name, const users::Caller& maker, const std::string& book,
                 const std::string& view = "default", const std::string& to = "sound") {
-    const risk::BookHead head(*firm_.catalog().find(risk::kBookPrefix + book));
     wire::Rule rule;
     rule.set_owner(maker.name);
     rule.set_grant(risk::grant_for_rules(maker));
     rule.set_view(view);
     rule.set_is_of_list(view == "list");
     rule.set_book(book);
-    rule.set_book_created_in(risk::created_in(head.entry, head.book));
+    if (!book.empty()) {
+      const risk::BookHead head(*firm_.catalog().find(risk::kBookPrefix + book));
+      rule.set_book_created_in(risk::created_in(head.entry, head.book));
+    }
     rule.add_to(to);
     firm_.write(risk::kRulePrefix + name, &rule);
   }
@@ -88,16 +90,10 @@ class Rules : public testing::Test {
   }
 
   std::vector<wire::Alert> alerts_of(const std::string& rule) {
-    risk::AlertLog& log = firm_.services[2]->alerts();
-    std::optional<risk::AlertLog::Alerts> found;
-    const auto is_own = [&](const wire::Alert& alert) {
+    return firm_.alerts([&](const wire::Alert& alert) {
       const bool is_of_outage = alert.rule().empty() && alert.owner() == "user:bob";
       return (alert.rule() == rule || is_of_outage) && alert.kind() != wire::Alert::ENDED;
-    };
-    world_.run_until([&] { return (found = log.after(0, SIZE_MAX, is_own)).has_value(); }, 5s);
-    std::vector<wire::Alert> alerts;
-    for (const wire::Alert* alert : found.value()) alerts.push_back(*alert);
-    return alerts;
+    });
   }
 
   /// The version of the rule's first alert with a figure.
@@ -146,6 +142,87 @@ TEST_F(Rules, LoseTheirTeamsAsTheSignOnEndsAndKeepTheirOwnersBooks) {
   users::end_sessions(change, "user:bob", world_.true_time());
   firm_.make(change);
   EXPECT_THAT(faults("team"), ElementsAre("sign-in ended", "resumed", "sign-in ended"));
+}
+
+TEST_F(Rules, OnEveryBookTellThatTheyLoseTheirTeamsAndKeepTheirOwnersBooks) {
+  put_book(kAnns, {"team:oil"}, false);
+  put_rule("all", bob({"oil"}, 3s), "");
+  EXPECT_THAT(story("all"), ElementsAre("sign-in ended"));
+  EXPECT_EQ(firm_.stopped(), "1 (sign-in ended)");
+  put_book(kBobs, {});
+  EXPECT_THAT(story("all", 3s), ElementsAre("sign-in ended", "share"));
+  sign_on(bob({"oil"}));
+  EXPECT_THAT(faults("all"), ElementsAre("sign-in ended", "resumed"));
+}
+
+TEST_F(Rules, OfAFormerUserReadNothingThatIsSharedWithEveryone) {
+  put_rule("all", bob({}, 2s), "");
+  EXPECT_THAT(story("all", 4s), IsEmpty()) << "it has lost nothing";
+  put_book(kAnns, {"everyone"});
+  EXPECT_THAT(story("all", 4s), ElementsAre("sign-in ended"));
+}
+
+TEST_F(Rules, OnEveryBookTellOfEachThatIsLostUntilItIsPutAgain) {
+  const users::Thing thing{users::Thing::Kind::kBook, "user:bob"};
+  wire::CatalogChange lost =
+      risk::draft_revision(kBobs, thing, nullptr, nullptr, {{"S0", 1}}, {}).change;
+  for (wire::CatalogEntry& entry : *lost.mutable_writes()) entry.set_attachment("damaged");
+  firm_.make(lost);
+  put_rule("all", bob({}), "");
+  stop_judges(2s);
+  EXPECT_THAT(faults("all", 20s), testing::Contains("book unreadable").Times(1));
+  EXPECT_EQ(firm_.stopped(), "1 (book unreadable)");
+  put_book(kBobs, {});
+  world_.run_for(8s);
+  EXPECT_EQ(firm_.stopped(), "");
+  EXPECT_THAT(alerts_of("all"), testing::Contains(testing::Truly([](const wire::Alert& alert) {
+                return alert.kind() == wire::Alert::RESUMED && alert.book() == kBobs;
+              })));
+}
+
+TEST_F(Rules, OnEveryBookCheckANewOneFromItsFirstVersion) {
+  put_rule("all", bob({}), "");
+  for (int number = 0; number < 5; ++number) {
+    // Just before a close, and just after another book.
+    world_.run_for(1700ms - world_.true_time().time_since_epoch() % 1s);
+    put_book(fmt::format("other-{}@user:bob", number), {}, false);
+    world_.run_for(150ms);
+    const std::string id = fmt::format("new-{}@user:bob", number);
+    const std::int64_t sealed = put_book(id, {});
+    world_.run_for(2s);
+    EXPECT_EQ(firm_.alerts([&](auto& it) { return it.book() == id; }).at(0).version(), sealed + 1);
+  }
+}
+
+TEST_F(Rules, OnEveryBookOfAListMissNoVersionAsAPublisherFails) {
+  wire::ListView list = *lists::find_view(firm_.catalog(), "list");
+  list.set_owner("user:bob");
+  firm_.write(lists::kViewPrefix + "list", &list);
+  for (int number = 0; number < 24; ++number) put_book(fmt::format("{}@user:bob", number), {});
+  put_rule("all", bob({}), "", "list");
+  for (const Duration offset : {100ms, 450ms, 800ms}) {
+    world_.run_for(9s + offset);
+    world_.machine(kHosts[0]).kill();
+    world_.run_for(3s);
+    world_.machine(kHosts[0]).reboot();
+  }
+  EXPECT_THAT(faults("all", 2s), IsEmpty());
+}
+
+TEST_F(Rules, DoNotEndAgainWhatALostLogMayHaveEnded) {
+  put_book(kBobs, {});
+  put_rule("own", bob({}), kBobs);
+  world_.run_for(3s);
+  put_book(kBobs, {}, false);
+  world_.run_for(3s);
+  firm_.stop_services();
+  world_.run_for(1s * risk::kRearmSteps);
+  const wire::Rule any;
+  firm_.write(std::string{Catalog::kRestoredKey}, &any);
+  firm_.restart_services();
+  EXPECT_THAT(story("own", 10s), ElementsAre("share", "restored", "resumed"));
+  EXPECT_THAT(firm_.alerts([](auto& it) { return it.rule() == "own" && it.since() != 0; }),
+              IsEmpty());
 }
 
 TEST_F(Rules, GoOnOnceAHeldTokenIsReinstated) {
@@ -274,8 +351,21 @@ TEST_F(RulesToAlertmanager, RepeatAnAlertWhileItLastsWhoeverSendsAndThenResolveI
   EXPECT_THAT(firing_after(6s + kRound), ElementsAre("comove_share")) << "until the rule rearms";
   EXPECT_THAT(firing_after(risk::Firing::kLeastLife), IsEmpty());
   held_.clear();
-  world_.run_for(kRound);
-  EXPECT_THAT(held_, IsEmpty());
+  EXPECT_THAT(firing_after(kRound), IsEmpty());
+}
+
+TEST_F(RulesToAlertmanager, HearNothingFromASenderThatIsCutOff) {
+  put_book(kBobs, {});
+  put_rule("paged", bob({}), kBobs, "default", "pager");
+  EXPECT_THAT(firing_after(3s), ElementsAre("comove_share"));
+  const std::string sender = firm_.holder().host();
+  for (const std::string& host : kHosts) {
+    if (host != sender) world_.machine(host).kill();
+  }
+  firm_.scenario.faults.inject(Fault::kDeaf, sender, 1min);
+  world_.run_for(1s);
+  held_.clear();
+  EXPECT_THAT(firing_after(2 * kRound), IsEmpty());
 }
 
 class RulesToWebhook : public Rules {

@@ -1,5 +1,6 @@
 // The part of RiskApi that is about rules.
 #include <algorithm>
+#include <map>
 #include <set>
 #include <utility>
 
@@ -25,25 +26,62 @@ bool may_see(const users::Caller& who, std::string_view owner) {
          users::may(who, users::Action::kManage, {users::Thing::Kind::kBook, std::string{owner}});
 }
 
+/// That of the rule itself, or else of one of its books.
+std::string fault_of(const Catalog& catalog, const std::string& id, const risk::Rule& rule) {
+  std::string fault = risk::state_of(catalog, id, rule.revision).reason();
+  if (!fault.empty() || !risk::covers_each_book(rule.terms)) return fault;
+  const std::string prefix = risk::kRuleStatePrefix + risk::part_prefix(id);
+  for (const auto& [key, entry] : catalog.starting_with(prefix)) {
+    const auto state = risk::value_in<wire::RuleState>(&entry);
+    if (state.rule() == rule.revision && !state.reason().empty()) return state.reason();
+  }
+  return {};
+}
+
 json::object describe_entry(const wire::CatalogEntry& entry, risk::Service& service) {
   const risk::Aliases& aliases = service.books().aliases();
   const std::chrono::seconds step = service.market().step();
-  const risk::Rule rule(entry, aliases);
+  const risk::Rule rule(entry, aliases, service.rules().is_secured());
   const std::string id = entry.key().substr(risk::kRulePrefix.size());
-  json::object fields{{"name", documents::name_of(id)},
-                      {"id", id},
-                      {"owner", rule.terms.owner()},
-                      {"revision", rule.revision},
-                      {"first_version", count(wire::floor_version(rule.after, step) + step)}};
+  json::object fields{
+      {"name", documents::name_of(id)},
+      {"id", rule.has_no_owner ? id + documents::kOwnerMark + rule.terms.owner() : id},
+      {"owner", rule.terms.owner()},
+      {"revision", rule.revision},
+      {"first_version", count(wire::floor_version(rule.after, step) + step)}};
   for (const auto& field : risk::describe_rule(rule.terms)) fields[field.key()] = field.value();
-  const wire::RuleState state = risk::state_of(service.catalog().copy(), id, rule.revision);
-  if (!state.reason().empty()) fields["fault"] = state.reason();
+  const std::string fault = fault_of(service.catalog().copy(), id, rule);
+  if (!fault.empty()) fields["fault"] = fault;
   const risk::HistoryPtr history = service.market().newest();
   json::array& unmatched = fields["unmatched"].emplace_array();
   for (const std::string& symbol : rule.terms.symbols()) {
     if (!history || !history->knows(aliases.key_of(symbol))) unmatched.emplace_back(symbol);
   }
   return fields;
+}
+
+/// Each rule on every book is checked, and remembered, once for each.
+std::optional<Response> refuse_parts(risk::Service& service, const std::string& id,
+                                     const users::Caller& who, UnixNanos now) {
+  const risk::Rules& rules = service.rules();
+  const risk::Books& books = service.books();
+  constexpr std::size_t kMost = risk::ShardRules::kMostParts;
+  if ((rules.covering().size() + 1) * books.heads().size() <= kMost) return std::nullopt;
+  // A change of its limit adds nothing.
+  if (rules.covering().contains(id)) return std::nullopt;
+  std::size_t parts = books.count_readable(who);
+  std::map<std::pair<std::string, std::string>, std::size_t> by_credential;
+  for (const std::string& other : rules.covering()) {
+    const risk::Rule& rule = *rules.find(other);
+    const auto [known, is_new] = by_credential.try_emplace({rule.maker.name, rule.maker.token_key});
+    if (is_new)
+      known->second = books.count_readable(rules.reader_of(rule, service.catalog().copy(), now));
+    parts += known->second;
+  }
+  if (parts <= kMost) return std::nullopt;
+  return limit_response(
+      Status::too_many_requests, "covered_books",
+      fmt::format("all rules on every book may cover {} books together; name a book", kMost));
 }
 
 std::optional<Response> refuse_growth(const risk::Rules& rules, const std::string& id,
@@ -152,6 +190,9 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
   if (!call.preconditions.hold(is_new ? 0 : former->revision())) return changed("rule", call.name);
   if (auto refusal = refuse_growth(service_.rules(), call.id, rule, risk::weight_of(wanted))) {
     return *refusal;
+  }
+  if (risk::covers_each_book(rule)) {
+    if (auto refusal = refuse_parts(service_, call.id, who, env_.wall_clock())) return *refusal;
   }
   return Jobs::Commit{std::move(change),
                       fmt::format("{} rule {}", is_new ? "created" : "changed", call.id), answer};

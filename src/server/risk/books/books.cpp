@@ -171,6 +171,15 @@ std::vector<HeadPtr> Books::readable(const users::Caller& who) const {
   return heads;
 }
 
+std::size_t Books::count_readable(const users::Caller& who) const {
+  std::size_t books = 0;
+  for (const auto& [circle, ids] : circles_) {
+    const users::Thing thing{users::Thing::Kind::kBook, circle.first, circle.second};
+    if (users::may(who, users::Action::kRead, thing)) books += ids.size();
+  }
+  return books;
+}
+
 Books::Stretch Books::present(const Book& book) {
   return {book.head,
           {std::ranges::upper_bound(book.trades, book.head->revision, {}, &Trade::revision),

@@ -81,6 +81,7 @@ class Books {
   HeadPtr find(const users::Caller& who, std::string_view id) const;
   /// All such, in the order of their ids.
   std::vector<HeadPtr> readable(const users::Caller& who) const;
+  std::size_t count_readable(const users::Caller& who) const;
   /// It rises whenever a book is made, deleted or shared otherwise.
   std::uint64_t access_changes() const { return access_changes_; }
   Count count_of_all() const { return all_; }

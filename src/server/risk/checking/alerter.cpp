@@ -1,10 +1,9 @@
 // The part of Alerter that decides what to check, and when.
 #include "risk/checking/alerter.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <map>
+#include <ranges>
 #include <utility>
 
 namespace comove::risk {
@@ -19,6 +18,15 @@ constexpr Duration kSlice = 2ms;
 constexpr Duration kGatherTime = 1ms;
 /// By then a shard's list views have sent their recent results.
 constexpr Duration kWarmTime = 1s;
+/// Rules share the first for their states, and parts the second. Each may have the third at least.
+constexpr std::size_t kRulesBytes = 64 << 20;
+constexpr std::size_t kPartsBytes = 16 << 20;
+constexpr std::size_t kLeastStateBytes = 128;
+constexpr std::size_t kMostStateBytes = 64 << 10;
+
+std::size_t bytes_for_each(std::size_t bytes, std::size_t states) {
+  return std::clamp(bytes / std::max<std::size_t>(states, 1), kLeastStateBytes, kMostStateBytes);
+}
 
 }  // namespace
 
@@ -31,7 +39,8 @@ Alerter::Alerter(Env& env, const Cluster& cluster, const NodeSpec& self, Catalog
       log_(log),
       clock_(env, cluster.addresses(RoleKind::kGateway),
              cluster.hello(self.name, wire::Hello::CLOCK)),
-      recorder_(env, cluster, self.name, sources.catalog, sources.market, log),
+      progress_(env, sources),
+      recorder_(env, cluster, self.name, sources, progress_, log),
       sender_(env, cluster.id, log, std::move(transport), [this] { wake(); }),
       rules_(env, sources.catalog, sources.rules, sources.books),
       checkers_(
@@ -52,8 +61,8 @@ void Alerter::wake() {
 
 void Alerter::start_again() {
   for (Shard& shard : shards_) {
-    shard.evaluation.reset();
-    shard.committing.reset();
+    shard.lanes.clear();
+    shard.is_committing = false;
     shard.revision = 0;
     shard.lease.Clear();
   }
@@ -61,7 +70,8 @@ void Alerter::start_again() {
 }
 
 bool Alerter::is_needed() const {
-  if (!sources_.rules.by_view().empty() || recorder_.has_duties()) return true;
+  if (!sources_.rules.by_view().empty() || recorder_.has_duties() || sender_.has_duties())
+    return true;
   const auto head = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
   return std::ranges::any_of(
       sources_.catalog.starting_with(kDestinationPrefix),
@@ -76,25 +86,29 @@ void Alerter::tick() {
   if (std::exchange(alive_revision_, revision) != revision || sources_.rules.by_view().empty()) {
     alive_at_ = env_.now();
   }
+  progress_.review();
   if (!is_paused_) work();
   if (const auto now = clock_.earliest()) rules_.review(*now, catalog_.sealed());
   // One at a time, since a shard's first result takes far longer than the next.
   bool has_warm = false;
   for (std::size_t at = 0; at < kShards; ++at) {
     Shard& shard = shards_.at(at);
-    if (shard.evaluation && !is_paused_) shard.evaluation->notice_silence();
-    shard.is_warm = !has_warm && !shard.evaluation && rules_.listed()[at] && has_inputs(at) &&
+    for (Lane& lane : shard.lanes) lane.evaluation.notice_silence();
+    shard.is_warm = !has_warm && !shard.is_held() && rules_.listed()[at] && has_inputs(at) &&
                     env_.now() >= shard.listed_at + kWarmTime && checkers_.is_steady();
     has_warm |= shard.is_warm;
   }
 }
 
 bool Alerter::has_inputs(std::size_t shard) {
+  const HistoryPtr newest = sources_.market.newest();
+  const bool awaits_past = newest && sources_.market.awaits_past(newest->version());
   bool has_all = true;
   for (const auto& [view, rules] : rules_.of(shard)) {
     for (const auto& [id, rule] : rules) {
       const HeadPtr head = sources_.books.head_of(rule.terms.book());
       has_all &= !head || sources_.books.fetch(head);
+      has_all &= !awaits_past || !rule.terms.in_deviations();
     }
   }
   return has_all;
@@ -102,21 +116,32 @@ bool Alerter::has_inputs(std::size_t shard) {
 
 void Alerter::review() {
   trim_results();
-  if (std::ranges::none_of(shards_, [](const Shard& it) { return it.evaluation.has_value(); })) {
-    held_rules_ = 0;
-    return;
-  }
-  const auto head = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
-  if (const std::optional<Revisions> held = rules_to_hold(log_, head, sources_.rules)) {
-    held_rules_ = std::ranges::count_if(*held, [this](const auto& each) {
-      return shards_.at(shard_of(each.first, sources_.rules.find(each.first)->terms))
-          .evaluation.has_value();
-    });
-    for (Shard& shard : shards_) {
-      if (shard.evaluation) shard.evaluation->hold(*held);
-    }
+  if (std::ranges::none_of(shards_, &Shard::is_held)) return;
+  set_limits();
+  for (Shard& shard : shards_) {
+    if (!shard.is_held() || shard.newly_costly) continue;
+    shard.newly_costly = shard.lanes.front().evaluation.costly_owner();
   }
   if (env_.now() >= swept_at_ + kSweepPeriod) find_orphans();
+}
+
+void Alerter::set_limits() {
+  const auto head = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
+  if (std::optional<Backlogs> backlogs = backlogs_in(log_, head)) limits_.backlogs = *backlogs;
+  limits_.rule_bytes = bytes_for_each(kRulesBytes, sources_.rules.weight());
+  limits_.part_bytes = bytes_for_each(kPartsBytes, rules_.all_parts());
+}
+
+void Alerter::start_lanes(std::size_t at) {
+  Shard& shard = shards_.at(at);
+  shard.lanes.clear();
+  const auto add = [&](Evaluation::OwnerFilter is_own) {
+    shard.lanes.push_back({{env_, sources_, rules_.of(at), limits_,
+                            to_version(shard.lease.through()), std::move(is_own)}});
+  };
+  if (shard.costly.empty()) return add({});
+  add([&shard](const std::string& owner) { return !shard.costly.contains(owner); });
+  add([&shard](const std::string& owner) { return shard.costly.contains(owner); });
 }
 
 void Alerter::find_orphans() {
@@ -125,7 +150,7 @@ void Alerter::find_orphans() {
   for (const auto& [key, entry] : sources_.catalog.starting_with(kRuleStatePrefix)) {
     if (!is_part(key)) continue;
     std::string id = key.substr(kRuleStatePrefix.size());
-    if (shards_.at(shard_of_part(id)).evaluation && !rules_.has(id)) {
+    if (shards_.at(shard_of_part(id)).is_held() && !rules_.has(id)) {
       orphans_.push_back(std::move(id));
     }
   }
@@ -138,16 +163,20 @@ void Alerter::trim_results() {
     const Shard& shard = shards_.at(at);
     for (const auto& [view, rules] : rules_.of(at)) {
       Version until = to_version(shard.lease.through());
-      if (shard.evaluation) until = std::min(until, shard.evaluation->last_of(view));
-      Version& least = needless.try_emplace(view, until).first->second;
-      least = std::min(least, until);
+      for (const Lane& lane : shard.lanes) until = std::min(until, lane.evaluation.last_of(view));
+      Version& own = needless.try_emplace(view, until).first->second;
+      own = std::min(own, until);
     }
   }
+  const std::set<std::string> covered = rules_.covered_views();
+  const auto through = [](const Shard& shard) { return to_version(shard.lease.through()); };
+  const Version least = std::ranges::min(shards_ | std::views::transform(through));
   sources_.market.trim_lists([&](const std::string& view) {
     // A rule that we have yet to list may need what its shard has not had.
-    const Version own = to_version(shards_.at(shard_of(view)).lease.through());
     const auto found = needless.find(view);
-    return found != needless.end() ? found->second : own;
+    const Version own =
+        found != needless.end() ? found->second : through(shards_.at(shard_of(view)));
+    return covered.contains(view) ? std::min(own, least) : own;
   });
 }
 
@@ -156,9 +185,16 @@ void Alerter::read_leases() {
     Shard& shard = shards_.at(at);
     const wire::CatalogEntry* entry = sources_.catalog.find(kShardPrefix + std::to_string(at));
     const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
-    if (shard.committing || std::exchange(shard.revision, revision) == revision) continue;
-    shard.lease = value_in<wire::RuleShard>(entry);
-    shard.evaluation.reset();
+    if (shard.is_committing) continue;
+    if (std::exchange(shard.revision, revision) != revision) {
+      shard.lease = value_in<wire::RuleShard>(entry);
+      shard.lanes.clear();
+      shard.costly.clear();
+    }
+    if (const auto owner = std::exchange(shard.newly_costly, {}); owner && shard.is_held()) {
+      shard.costly.insert(*owner);
+      start_lanes(at);
+    }
   }
 }
 
@@ -166,7 +202,7 @@ void Alerter::list_shards(UnixNanos now) {
   ShardSet wanted = checkers_.share();
   for (std::size_t at = 0; at < kShards; ++at) {
     Shard& shard = shards_.at(at);
-    if (shard.committing || shard.lease.holder() == name_) wanted[at] = true;
+    if (shard.is_committing || shard.lease.holder() == name_) wanted[at] = true;
     if (!rules_.listed()[at]) shard.listed_at = env_.now();
   }
   rules_.list(wanted, now);
@@ -180,11 +216,11 @@ void Alerter::work() {
   if (!now) return;
   read_leases();
   list_shards(*now);
-  if (shards_[0].lease.holder() == name_) {
+  if (shards_[0].lease.holder() != name_) {
+    sender_.pause();
+  } else if (checkers_.is_current()) {
     const auto head = value_in<wire::Alerting>(sources_.catalog.find(kAlertingKey));
     sender_.send(sources_.catalog, head, *now);
-  } else {
-    sender_.pause();
   }
   is_paused_ = !check(*now);
   if (is_paused_) waking_ = env_.after(0s, [this] { work(); });
@@ -193,11 +229,12 @@ void Alerter::work() {
 
 bool Alerter::check(UnixNanos now) {
   const Instant pause_at = env_.now() + kSlice;
-  for (std::size_t left = kShards; left > 0; --left, turn_ = (turn_ + 1) % kShards) {
-    std::optional<Evaluation>& evaluation = shards_.at(turn_).evaluation;
-    if (evaluation && !evaluation->advance(catalog_.sealed(), now, pause_at - env_.now())) {
-      return false;
-    }
+  for (std::size_t left = kShards * kLanes; left > 0; --left) {
+    const std::size_t turn = std::exchange(turn_, (turn_ + 1) % (kShards * kLanes));
+    std::deque<Lane>& lanes = shards_.at(turn / kLanes).lanes;
+    if (turn % kLanes >= lanes.size()) continue;
+    Evaluation& evaluation = lanes[turn % kLanes].evaluation;
+    if (!evaluation.advance(catalog_.sealed(), now, pause_at - env_.now())) return false;
   }
   return true;
 }
@@ -214,7 +251,7 @@ bool Alerter::may_claim(std::size_t shard) const {
 std::size_t Alerter::checked_rules() const {
   std::size_t size = 0;
   for (std::size_t at = 0; at < kShards; ++at) {
-    if (!shards_.at(at).evaluation) continue;
+    if (!shards_.at(at).is_held()) continue;
     for (const auto& [view, rules] : rules_.of(at)) {
       size += std::ranges::count_if(rules, [](const auto& each) { return !is_part(each.first); });
     }
@@ -222,16 +259,21 @@ std::size_t Alerter::checked_rules() const {
   return size;
 }
 
-std::string Alerter::describe_stopped() const {
-  std::map<std::string_view, int> by_reason;
-  for (const Shard& shard : shards_) {
-    if (shard.evaluation) shard.evaluation->count_stopped(by_reason);
+std::map<std::string_view, std::size_t> Alerter::stopped_rules() const {
+  std::map<std::string_view, std::size_t> by_reason;
+  ShardSet lagging = progress_.lagging();
+  for (std::size_t at = 0; at < kShards; ++at) {
+    const Shard& shard = shards_.at(at);
+    for (const Lane& lane : shard.lanes) lane.evaluation.count_stopped(by_reason);
+    if (shard.lease.holder() != name_ && checkers_.is_there(shard.lease.holder())) {
+      lagging[at] = false;
+    }
   }
-  std::string text;
-  for (const auto& [reason, rules] : by_reason) {
-    text += fmt::format("{}{} ({})", text.empty() ? "" : ", ", rules, reason);
+  if (lagging.none()) return by_reason;
+  for (const auto& [id, rule] : sources_.rules.by_view() | std::views::values | std::views::join) {
+    if (progress_.first_lacking(id, lagging)) ++by_reason[reasons::kBehind.text];
   }
-  return text;
+  return by_reason;
 }
 
 }  // namespace comove::risk

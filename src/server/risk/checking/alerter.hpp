@@ -2,7 +2,10 @@
 
 #include <array>
 #include <cstddef>
+#include <deque>
+#include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,7 +20,6 @@
 namespace comove::risk {
 
 inline const std::string kAlertingKey = prefix_of(KeyKind::kAlerting);
-inline const std::string kShardPrefix = prefix_of(KeyKind::kRuleShard);
 
 /// Checks the rules of the shards whose leases its publisher holds, and logs what it finds. The
 /// holder of shard 0 gives all alerts their ids, and sends them. It takes over the shards that fall
@@ -40,34 +42,50 @@ class Alerter {
   void wake();
   /// Call it once Rules has taken a change of that rule.
   void take_rule(const std::string& id) { rules_.take(id); }
+  /// The same for Books, and a book that may have been made, deleted or shared otherwise.
+  void take_book(const std::string& id) { rules_.take_book(id); }
   /// Forgets all that is not recorded.
   void start_again();
 
   const Checkers& checkers() const { return checkers_; }
   /// Whether it is in the middle of a result.
   bool is_busy() const { return is_paused_; }
-  bool is_sender() const { return shards_[0].evaluation.has_value(); }
+  bool is_sender() const { return shards_[0].is_held(); }
   /// Whether there are rules, and no publisher has recorded anything for kAbandoned.
   bool is_abandoned() const { return env_.now() - alive_at_ > kAbandoned; }
-  /// These three are of its own shards.
+  /// These two are of its own shards.
   std::size_t checked_rules() const;
-  /// How many rules are not checked for their undelivered alerts.
-  std::size_t held_rules() const { return held_rules_; }
-  /// How many rules are interrupted for each reason, or empty text. It names no rule or owner.
-  std::string describe_stopped() const;
+  /// How many rules are interrupted for each reason. It counts those that lag, also in shards that
+  /// nobody holds.
+  std::map<std::string_view, std::size_t> stopped_rules() const;
 
  private:
+  /// Some owners' rules in a shard, which go at their own pace.
+  struct Lane {
+    Evaluation evaluation;
+    /// How many of its outcomes go with the change under way.
+    std::size_t committing = 0;
+  };
+  /// One for most owners, and one for those who have held the others up.
+  static constexpr std::size_t kLanes = 2;
+
   struct Shard {
+    bool is_held() const { return !lanes.empty(); }
+
     /// The lease's revision and value, as the catalog has them or as our last change left them.
     std::uint64_t revision = 0;
     wire::RuleShard lease;
     /// While we hold it.
-    std::optional<Evaluation> evaluation;
+    std::deque<Lane> lanes;
+    /// The owners of the second.
+    std::set<std::string> costly;
+    /// One who joins those once no change is under way.
+    std::optional<std::string> newly_costly;
     Instant listed_at;
     /// Whether we have what it needs, so that its holder may be relieved.
     bool is_warm = false;
-    /// If the change under way writes the lease: how many outcomes go with it.
-    std::optional<std::size_t> committing;
+    /// Whether the change under way writes the lease.
+    bool is_committing = false;
   };
   struct Draft;
 
@@ -75,6 +93,8 @@ class Alerter {
   void review();
   void work();
   bool is_needed() const;
+  void start_lanes(std::size_t shard);
+  void set_limits();
   void read_leases();
   void list_shards(UnixNanos now);
   bool has_inputs(std::size_t shard);
@@ -82,9 +102,14 @@ class Alerter {
   bool check(UnixNanos now);
   bool may_claim(std::size_t shard) const;
   void record(UnixNanos now);
-  void add_outcomes(Shard& shard, Draft& draft);
+  /// Returns whether none is left.
+  bool add_outcomes(Shard& shard, Draft& draft);
+  Version through_of(Shard& shard);
   /// Records the draft's alerts and those of other publishers, or else leaves them to the sender.
   void add_alerts(Draft& draft, bool is_due, UnixNanos now);
+  /// One try at that, which takes up to `most` alerts and as many other owners' outages.
+  wire::CatalogChange with_alerts(const Draft& draft, std::size_t most, bool makes_room,
+                                  bool is_due, UnixNanos now);
   void conclude(const wire::CatalogOutcome& outcome);
   void find_orphans();
   void trim_results();
@@ -96,20 +121,25 @@ class Alerter {
   AlertLog& log_;
   /// Ids never fall, so one from a wrong clock would misdate all later alerts.
   ClusterClock clock_;
+  Progress progress_;
   Recorder recorder_;
   Sender sender_;
   ShardRules rules_;
   Checkers checkers_;
+  Evaluation::Limits limits_;
   std::array<Shard, kShards> shards_;
-  /// The shard that checking goes on from.
+  /// The shard and lane that checking goes on from.
   std::size_t turn_ = 0;
   /// It has more to do, and goes on at once.
   bool is_paused_ = false;
   Instant progress_at_;
+  /// How many changes in a row have been refused, and when the last one was.
+  int refusals_ = 0;
+  Instant refused_at_;
+  Instant full_until_ = Instant::min();
   /// When any publisher last beat, or there were no rules.
   Instant alive_at_;
   std::uint64_t alive_revision_ = 0;
-  std::size_t held_rules_ = 0;
   /// The ids of states whose rules or parts are gone.
   std::vector<std::string> orphans_;
   Instant swept_at_;

@@ -15,7 +15,18 @@ constexpr std::size_t kMostBytesAtOnce = 256 << 10;
 constexpr std::size_t kMostCollectedBytes = 512 << 10;
 /// While so many wait for their ids, further outcomes wait in their publishers.
 constexpr std::size_t kMostFoundBytes = 4 << 20;
-constexpr std::size_t kMostOrphansAtOnce = 1024;
+constexpr std::size_t kMostOrphansAtOnce = 256;
+/// After so many changes in a row have been refused, each waits this long.
+constexpr int kQuickTries = 3;
+constexpr Duration kRefusedPause = 100ms;
+/// Once the catalog is full, changes go without outcomes for so long. They can still make room, and
+/// tell the owners that their shards lag.
+constexpr Duration kFullTime = 2s;
+/// The alerts that one change records. With the least, any change fits.
+constexpr std::size_t kMostAlertsAtOnce = 8192;
+constexpr std::size_t kLeastAlertsAtOnce = 2;
+/// The catalog's client and the log add to a change.
+constexpr std::size_t kMostChangeBytes = Catalog::kMaxChangeBytes - (64 << 10);
 
 }  // namespace
 
@@ -28,52 +39,92 @@ struct Alerter::Draft {
   std::size_t most_bytes = 0;
 };
 
-void Alerter::add_outcomes(Shard& shard, Draft& draft) {
-  for (const Evaluation::Outcome& outcome : shard.evaluation->outcomes()) {
-    if (draft.state_bytes + draft.findings.bytes() >= draft.most_bytes) return;
-    shard.committing = shard.committing.value_or(0) + 1;
-    for (wire::Alert alert : outcome.alerts) {
-      alert.set_rule(std::string{rule_in(outcome.rule)});
-      draft.findings.add(std::move(alert));
+bool Alerter::add_outcomes(Shard& shard, Draft& draft) {
+  for (Lane& lane : shard.lanes) {
+    for (const Evaluation::Outcome& outcome : lane.evaluation.outcomes()) {
+      if (draft.state_bytes + draft.findings.bytes() >= draft.most_bytes) return false;
+      shard.is_committing = true;
+      ++lane.committing;
+      for (wire::Alert alert : outcome.alerts) {
+        alert.set_rule(std::string{rule_in(outcome.rule)});
+        draft.findings.add(std::move(alert));
+      }
+      if (!outcome.state) continue;
+      draft.state_bytes += 2 * outcome.rule.size() + outcome.state->ByteSizeLong();
+      draft.states[outcome.rule] = &*outcome.state;
     }
-    if (!outcome.state) continue;
-    draft.state_bytes += 2 * outcome.rule.size() + outcome.state->ByteSizeLong();
-    draft.states[outcome.rule] = &*outcome.state;
   }
+  return true;
+}
+
+Version Alerter::through_of(Shard& shard) {
+  std::optional<Version> least;
+  for (Lane& lane : shard.lanes) {
+    if (const auto own = lane.evaluation.through()) least = std::min(least.value_or(*own), *own);
+  }
+  // One with nothing to do keeps up too, so that any that does not is known to lag.
+  const Version newest = std::min(sources_.market.newest_result(), catalog_.sealed());
+  const Version recorded = to_version(shard.lease.through());
+  return least.value_or(is_needed() ? std::max(recorded, newest) : recorded);
+}
+
+wire::CatalogChange Alerter::with_alerts(const Draft& draft, std::size_t most, bool makes_room,
+                                         bool is_due, UnixNanos now) {
+  const Catalog& catalog = sources_.catalog;
+  wire::CatalogChange change = draft.change;
+  Findings own = draft.findings;
+  Findings all;
+  // Ours must not pass those that were found before.
+  const bool is_whole =
+      all.collect(catalog, kMostCollectedBytes, most, change) && all.size() + own.size() <= most;
+  if (!is_whole) own.leave(fmt::format("{:016x}", env_.entropy()), change);
+  for (wire::Alert& alert : own.take()) all.add(std::move(alert));
+  const bool has_alerts = !all.empty();
+  if (!is_due && !has_alerts) return change;
+  const wire::CatalogEntry* entry = catalog.find(kAlertingKey);
+  auto head = value_in<wire::Alerting>(entry);
+  const std::uint64_t recorded_id = head.last_id();
+  const int writes = change.writes_size();
+  sender_.report(catalog, head);
+  recorder_.record(all.take(), now, is_whole, most, head, change);
+  if (makes_room) recorder_.make_room(recorded_id, now, head, change);
+  if (change.writes_size() > writes || has_alerts ||
+      head.SerializeAsString() != (entry != nullptr ? entry->value() : "")) {
+    catalog.require_unchanged(change, kAlertingKey);
+    add_write(change, kAlertingKey, &head);
+  }
+  return change;
 }
 
 void Alerter::add_alerts(Draft& draft, bool is_due, UnixNanos now) {
-  const Catalog& catalog = sources_.catalog;
-  Findings all;
-  const bool is_whole = is_sender() && all.collect(catalog, kMostCollectedBytes, draft.change);
-  // Ours must not pass those that were found before.
-  if (!is_whole) draft.findings.leave(fmt::format("{:016x}", env_.entropy()), draft.change);
-  for (wire::Alert& alert : draft.findings.take()) all.add(std::move(alert));
-  const bool has_alerts = !all.empty();
-  if (!is_sender() || (!is_due && !has_alerts)) return;
-  const wire::CatalogEntry* entry = catalog.find(kAlertingKey);
-  auto head = value_in<wire::Alerting>(entry);
-  sender_.report(catalog, head);
-  if (recorder_.record(all.take(), now, is_whole, head, draft.change) || has_alerts ||
-      head.SerializeAsString() != (entry != nullptr ? entry->value() : "")) {
-    catalog.require_unchanged(draft.change, kAlertingKey);
-    add_write(draft.change, kAlertingKey, &head);
+  if (!is_sender())
+    return draft.findings.leave(fmt::format("{:016x}", env_.entropy()), draft.change);
+  // What alerts take as pages and as outages shows only once they have been made into those.
+  for (std::size_t most = kMostAlertsAtOnce; most >= kLeastAlertsAtOnce; most /= 4) {
+    wire::CatalogChange change = with_alerts(draft, most, true, is_due, now);
+    if (change.ByteSizeLong() > kMostChangeBytes) continue;
+    draft.change = std::move(change);
+    return;
   }
+  // Release 0.8.0 wrote pages that leave room for little else as they are moved.
+  draft.change = with_alerts(draft, kLeastAlertsAtOnce, false, is_due, now);
 }
 
 void Alerter::record(UnixNanos now) {
   const Catalog& catalog = sources_.catalog;
+  if (refusals_ >= kQuickTries && env_.now() < refused_at_ + kRefusedPause) return;
   const bool is_due = env_.now() >= progress_at_ + (is_paused_ ? 2 : 1) * kProgressPeriod;
   if (is_due) progress_at_ = env_.now();
-  Draft draft{.most_bytes = found_bytes(catalog) < kMostFoundBytes ? kMostBytesAtOnce : 0};
+  const bool has_room = env_.now() >= full_until_ && found_bytes(catalog) < kMostFoundBytes;
+  Draft draft{.most_bytes = has_room ? kMostBytesAtOnce : 0};
   wire::CatalogChange& change = draft.change;
   for (std::size_t left = kMostOrphansAtOnce; !orphans_.empty() && left > 0; --left) {
     const std::string id = std::move(orphans_.back());
     orphans_.pop_back();
     Shard& shard = shards_.at(shard_of_part(id));
-    if (!shard.evaluation || rules_.has(id)) continue;
+    if (!shard.is_held() || rules_.has(id)) continue;
     draft.states[id] = nullptr;
-    shard.committing = 0;
+    shard.is_committing = true;
   }
   // In a flood of alerts, no shard's must always come last.
   const std::size_t first = catalog.revision() % kShards;
@@ -81,16 +132,13 @@ void Alerter::record(UnixNanos now) {
     const std::size_t at = (first + turn) % kShards;
     Shard& shard = shards_.at(at);
     std::int64_t through = shard.lease.through();
-    if (shard.evaluation) {
-      add_outcomes(shard, draft);
-      if (is_due && shard.committing.value_or(0) == shard.evaluation->outcomes().size()) {
-        through = count(shard.evaluation->through().value_or(to_version(through)));
-      }
-      if (!shard.committing && through == shard.lease.through()) continue;
+    if (shard.is_held()) {
+      if (add_outcomes(shard, draft) && is_due) through = count(through_of(shard));
+      if (!shard.is_committing && through == shard.lease.through()) continue;
     } else if (!may_claim(at) || !is_needed()) {
       continue;
     }
-    shard.committing = shard.committing.value_or(0);
+    shard.is_committing = true;
     wire::RuleShard lease;
     lease.set_holder(name_);
     lease.set_through(through);
@@ -114,29 +162,34 @@ void Alerter::record(UnixNanos now) {
 
 void Alerter::conclude(const wire::CatalogOutcome& outcome) {
   const bool is_made = outcome.verdict() == wire::CatalogOutcome::MADE;
-  if (!is_made && outcome.verdict() != wire::CatalogOutcome::CONFLICT) return start_again();
+  if (outcome.verdict() == wire::CatalogOutcome::UNKNOWN) return start_again();
+  refusals_ = is_made ? 0 : refusals_ + 1;
+  refused_at_ = env_.now();
+  if (!is_made && outcome.verdict() != wire::CatalogOutcome::CONFLICT) {
+    spdlog::error("the catalog has no room for what the rules have found");
+    full_until_ = env_.now() + kFullTime;
+  }
   committing_.reset();
   std::size_t claimed = 0;
   for (std::size_t at = 0; at < kShards; ++at) {
     Shard& shard = shards_.at(at);
-    const std::optional<std::size_t> recorded = std::exchange(shard.committing, std::nullopt);
     const wire::CatalogEntry* entry = sources_.catalog.find(kShardPrefix + std::to_string(at));
     // Another publisher may have taken it since.
-    if (!recorded || !is_made || entry == nullptr || entry->revision() != outcome.revision()) {
-      continue;
+    const bool is_recorded = std::exchange(shard.is_committing, false) && is_made &&
+                             entry != nullptr && entry->revision() == outcome.revision();
+    for (Lane& lane : shard.lanes) {
+      const std::size_t outcomes = std::exchange(lane.committing, 0);
+      if (is_recorded) lane.evaluation.drop_outcomes(outcomes);
     }
+    if (!is_recorded) continue;
     shard.revision = outcome.revision();
     shard.lease = value_in<wire::RuleShard>(entry);
     shard.is_warm = false;
-    if (shard.evaluation) {
-      std::deque<Evaluation::Outcome>& outcomes = shard.evaluation->outcomes();
-      outcomes.erase(outcomes.begin(), outcomes.begin() + static_cast<std::ptrdiff_t>(*recorded));
-    } else {
-      shard.evaluation.emplace(env_, sources_, rules_.of(at), sources_.market.step(),
-                               to_version(shard.lease.through()));
-      ++claimed;
-    }
+    if (shard.is_held()) continue;
+    start_lanes(at);
+    ++claimed;
   }
+  if (claimed > 0) set_limits();
   if (claimed > 1) spdlog::info("checking {} more of {} shards of the rules", claimed, kShards);
   if (!is_paused_) work();
 }

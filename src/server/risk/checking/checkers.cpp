@@ -73,8 +73,15 @@ void Checkers::beat() {
     // The beats that an outage has held up must not follow each other closely.
     const Duration pause = kBeatPeriod - std::min(env_.now() - sent_at, kBeatPeriod / 4);
     next_ = env_.after(pause, [this] { beat(); });
-    if (outcome.verdict() == wire::CatalogOutcome::MADE) return take(outcome);
-    beats_ = std::min(beats_, 1);
+    if (outcome.verdict() != wire::CatalogOutcome::MADE) {
+      beats_ = std::min(beats_, 1);
+      return;
+    }
+    // A log that is slow holds the others' beats up too. One slow beat may be a pause of ours.
+    const Duration own = env_.now() - sent_at;
+    const Duration usual = std::min(own, std::exchange(round_trip_, own));
+    current_until_ = sent_at + (kMissedBeats - 1) * (kBeatPeriod + usual);
+    take(outcome);
   };
   next_ = catalog_.change(std::move(change), done);
 }

@@ -38,6 +38,9 @@ class Checkers {
   /// It is empty unless we are beating.
   ShardSet share() const { return share_; }
   bool is_there(const std::string& name) const;
+  /// Whether our last beat is so recent that nobody can have taken us for gone, and that our copy
+  /// of the catalog is as recent.
+  bool is_current() const { return env_.now() < current_until_; }
   /// The cluster's time at our last beat.
   UnixNanos now() const { return beaten_at_; }
   /// In a row, up to kSteadyBeats.
@@ -62,6 +65,8 @@ class Checkers {
   ShardSet share_;
   int beats_ = 0;
   UnixNanos beaten_at_;
+  Instant current_until_ = Instant::min();
+  Duration round_trip_{};
   Handle next_;
 };
 

@@ -17,6 +17,9 @@ constexpr seconds kShortestClose = 20min;
 /// A longer step has no time of day to speak of.
 constexpr seconds kLongestStep = 15min;
 
+/// A pause that is shorter than a night begins no market day.
+constexpr seconds kLongestPause = 4h;
+
 /// How many of the newest steps are searched for the last move.
 constexpr std::int64_t kMostStillSteps = 32;
 
@@ -44,6 +47,15 @@ std::vector<EarlierDay> days_before(Version stop, const wire::Usual& usual) {
     earlier.push_back({ago, stop - ago - change_since(to_version(usual.day()) - ago, usual)});
   }
   return earlier;
+}
+
+std::optional<Version> next_market_day(Version time, const wire::Usual& usual) {
+  std::vector<std::int64_t> starts(usual.past_days().begin(), usual.past_days().end());
+  starts.push_back(usual.day());
+  const auto next = std::ranges::upper_bound(starts, count(time));
+  if (next == starts.begin() || next == starts.end()) return std::nullopt;
+  if (time - to_version(*std::prev(next)) >= days{1}) return std::nullopt;
+  return to_version(*next);
 }
 
 std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> earlier,
@@ -121,11 +133,23 @@ void Closes::read_day(EarlierDay& day, seconds step, seconds tail) {
     };
     queries_.push_back(archive_.first_step(from, each, count_down(step)));
   };
-  read(then - kLongestOverrun, [&day, limit](Version at, bool) { day.was_open = at <= limit; });
   read(then + 1s, [&day, limit](Version at, bool moves) { day.outlasted = moves && at <= limit; });
   read(limit + 1s,
        [&day, then](Version at, bool moves) { day.went_on = moves && at < then + kShortestClose; });
-  read(limit + tail + 1s, [&day](Version at, bool) { day.next = at; });
+  if (of_ == Of::kQuotes) {
+    read(then - kLongestOverrun, [&day, limit](Version at, bool) { day.was_open = at <= limit; });
+    read(limit + tail + 1s, [&day](Version at, bool) { day.next = at; });
+    return;
+  }
+  // Steps go on all night, so the next one tells nothing.
+  const std::optional<Version> morning = next_market_day(then, usual_);
+  day.was_open = morning.has_value();
+  day.next = morning.value_or(then);
+  for (seconds later = kShortestClose; morning && later <= kLongestPause; later += kShortestClose) {
+    read(then + later, [&day](Version at, bool moves) {
+      if (moves) day.next = std::min(day.next, at);
+    });
+  }
 }
 
 Archive::Done Closes::count_down(seconds step) {

@@ -7,6 +7,12 @@
 #include "risk/delivery/alert_log.hpp"
 
 namespace comove::risk {
+namespace {
+
+/// What is left of an entry that was too much for one change. It is older than any other.
+constexpr std::string_view kRest = "rest";
+
+}  // namespace
 
 void Findings::add(wire::Alert alert) {
   if (alerts_.size() % AlertLog::kPageAlerts == 0) groups_.clear();
@@ -22,14 +28,18 @@ void Findings::leave(std::string_view name, wire::CatalogChange& change) {
   add_write(change, kFoundPrefix + std::string{name}, &page);
 }
 
-bool Findings::collect(const Catalog& catalog, std::size_t most_bytes,
+bool Findings::collect(const Catalog& catalog, std::size_t most_bytes, std::size_t most_alerts,
                        wire::CatalogChange& change) {
   std::vector<const wire::CatalogEntry*> left;
   for (const auto& [key, entry] : catalog.starting_with(kFoundPrefix)) left.push_back(&entry);
-  std::ranges::sort(left, {}, &wire::CatalogEntry::revision);
+  const std::string rest_key = kFoundPrefix + std::string{kRest};
+  std::ranges::sort(left, {},
+                    [&](const auto* it) { return it->key() == rest_key ? 0 : it->revision(); });
+  Findings rest;
+  std::set<std::string> removed;
   const wire::CatalogEntry* restore = catalog.find(Catalog::kRestoredKey);
   for (const wire::CatalogEntry* entry : left) {
-    if (bytes_ >= most_bytes) return false;
+    if (bytes_ >= most_bytes || size() >= most_alerts) break;
     const auto page = value_in<wire::AlertPage>(entry);
     // The log that was lost may have sent them, under other ids.
     const bool is_doubtful = restore != nullptr && entry->revision() < restore->revision();
@@ -39,11 +49,15 @@ bool Findings::collect(const Catalog& catalog, std::size_t most_bytes,
         alert.set_kind(wire::Alert::INTERRUPTED);
         alert.set_reason("restored");
       }
-      add(std::move(alert));
+      (size() < most_alerts ? *this : rest).add(std::move(alert));
     }
-    add_write(change, entry->key(), nullptr);
+    removed.insert(entry->key());
   }
-  return true;
+  const bool is_whole = rest.empty() && removed.size() == left.size();
+  if (!rest.empty()) removed.erase(rest_key);
+  rest.leave(kRest, change);
+  for (const std::string& key : removed) add_write(change, key, nullptr);
+  return is_whole;
 }
 
 std::size_t found_bytes(const Catalog& catalog) {

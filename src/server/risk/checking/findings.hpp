@@ -21,6 +21,7 @@ class Findings {
  public:
   void add(wire::Alert alert);
   bool empty() const { return alerts_.empty(); }
+  std::size_t size() const { return alerts_.size(); }
   /// About as many as their pages take.
   std::size_t bytes() const { return bytes_; }
   std::vector<wire::Alert> take() { return std::exchange(*this, {}).alerts_; }
@@ -29,8 +30,9 @@ class Findings {
   void leave(std::string_view name, wire::CatalogChange& change);
 
   /// Adds those that have been left, oldest first, and has the change remove them. It stops once it
-  /// has so many bytes, and returns whether none is left.
-  bool collect(const Catalog& catalog, std::size_t most_bytes, wire::CatalogChange& change);
+  /// has so many bytes or alerts, and returns whether none is left.
+  bool collect(const Catalog& catalog, std::size_t most_bytes, std::size_t most_alerts,
+               wire::CatalogChange& change);
 
  private:
   std::vector<wire::Alert> alerts_;

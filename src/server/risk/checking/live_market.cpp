@@ -16,7 +16,7 @@ constexpr std::uint32_t kRecentListResults = 16;
 LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name, Handlers handlers)
     : env_(env),
       handlers_(std::move(handlers)),
-      usual_(env, cluster, name, [this] { handlers_.on_news(); }),
+      usual_(env, cluster, name, [this] { add_past(); }),
       log_(env, cluster, name, log_handlers(), kMostKept + events::kEventLookbackSteps),
       lists_(env, cluster, name,
              {.on_result = [this](const wire::Result& result) { take(result); },
@@ -55,6 +55,22 @@ void LiveMarket::rewind_lists() {
 HistoryPtr LiveMarket::history_at(Version version) const {
   const auto found = std::ranges::lower_bound(histories_, version, {}, &ReturnHistory::version);
   return found != histories_.end() && (*found)->version() == version ? *found : nullptr;
+}
+
+bool LiveMarket::awaits_past(Version version) const {
+  if (!usual_.is_recalling()) return false;
+  const HistoryPtr history = history_at(version);
+  return history && !history->past() && history->moves_after(version - 1s).back()->days > 0;
+}
+
+void LiveMarket::add_past() {
+  const usual::PastPtr past = usual_.past();
+  for (HistoryPtr& history : histories_) {
+    if (past && !history->past() && count(history->version()) >= past->before()) {
+      history = std::make_shared<ReturnHistory>(history->with_past(past));
+    }
+  }
+  handlers_.on_news();
 }
 
 void LiveMarket::follow(const std::set<std::string>& lists) {
@@ -101,6 +117,7 @@ void LiveMarket::take(const wire::Result& result) {
   wire::Settings settings;
   settings.set_step_s(result.step_s());
   View& view = views_[result.view()];
+  if (!view.is_list) newest_result_ = std::max(newest_result_, to_version(result.version()));
   view.results.push_back({result, view.recent.add(result, settings).events, env_.now()});
   if (view.results.size() > kMostKept) view.results.pop_front();
   handlers_.on_news();
@@ -111,6 +128,7 @@ void LiveMarket::rewind() {
   moves_ = {};
   usual_.forget();
   histories_.clear();
+  newest_result_ = {};
   for (auto& [id, view] : views_) view = {.is_list = view.is_list};
   lists_.start_afresh();
   handlers_.on_rewind();

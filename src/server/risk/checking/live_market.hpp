@@ -51,6 +51,10 @@ class LiveMarket {
   /// Null if there is none.
   HistoryPtr newest() const { return histories_.empty() ? nullptr : histories_.back(); }
   HistoryPtr history_at(Version version) const;
+  /// Whether that history lacks the earlier days only because they are still being read.
+  bool awaits_past(Version version) const;
+  /// Of any view of the whole market.
+  Version newest_result() const { return newest_result_; }
   /// The market days before the present one.
   UsualKeeper& usual() { return usual_; }
 
@@ -71,6 +75,7 @@ class LiveMarket {
 
   LogFollower::Handlers log_handlers();
   void rewind_lists();
+  void add_past();
   void take(const wire::Step& step, bool more);
   void take(const wire::Result& result);
   void rewind();
@@ -82,6 +87,7 @@ class LiveMarket {
   LastMoves moves_;
   UsualKeeper usual_;
   std::deque<HistoryPtr> histories_;
+  Version newest_result_;
   std::map<std::string, View> views_;
   LogFollower log_;
   ListFollower lists_;

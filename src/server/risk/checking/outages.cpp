@@ -1,20 +1,20 @@
 #include "risk/checking/outages.hpp"
 
 #include <algorithm>
-#include <array>
 #include <utility>
 
+#include "exposure/verdict.hpp"
 #include "risk/checking/rules.hpp"
 
 namespace comove::risk {
 namespace {
 
-/// A close looks like one of these.
-constexpr auto kSilences = std::to_array<std::string_view>({"stale", "no quotes"});
-constexpr auto kOtherOutages = std::to_array<std::string_view>({"skipped", "backfill", "restored"});
 constexpr std::string_view kNotOpened = "not opened";
 /// Rules have resumed this many steps after a market opens.
 constexpr int kStepsToResume = 8;
+/// An entry names no more views than this, and then stands for any.
+constexpr int kMostViews = 8;
+const std::string kAnyView = "*";
 /// A rule on every book tells of a skip in each shard, and its parts keep no state of that.
 constexpr Duration kShortestOutage = 3s;
 
@@ -22,12 +22,14 @@ bool has(const auto& words, std::string_view word) {
   return std::ranges::find(words, word) != words.end();
 }
 
-bool is_of_outage(std::string_view reason) {
-  return has(kSilences, reason) || has(kOtherOutages, reason);
-}
-
 void add_once(google::protobuf::RepeatedPtrField<std::string>& words, const std::string& word) {
   if (!has(words, word)) *words.Add() = word;
+}
+
+void add_view(google::protobuf::RepeatedPtrField<std::string>& views, const std::string& view) {
+  if (!has(views, view) && !has(views, kAnyView)) {
+    views.Add(std::string{views.size() < kMostViews ? view : kAnyView});
+  }
 }
 
 void lower(std::int64_t& least, std::int64_t version) {
@@ -36,23 +38,27 @@ void lower(std::int64_t& least, std::int64_t version) {
 
 void note_interruption(const wire::Alert& alert, UnixNanos now, wire::Outage& outage) {
   const auto is_told_to = [&](const std::string& name) { return has(outage.to(), name); };
-  const bool is_told =
-      outage.told_ns() != 0 && std::ranges::all_of(alert.to(), is_told_to) &&
-      (has(outage.views(), alert.view()) || now < to_time(outage.told_ns()) + Outages::kJoinTime);
+  const bool is_told = outage.told_ns() != 0 && std::ranges::all_of(alert.to(), is_told_to) &&
+                       (has(outage.views(), alert.view()) || has(outage.views(), kAnyView) ||
+                        now < to_time(outage.told_ns()) + Outages::kJoinTime);
+  outage.set_missed(std::max(outage.missed(), alert.version()));
   if (is_told) {
     outage.set_since(std::min(outage.since(), alert.version()));
-    return add_once(*outage.mutable_views(), alert.view());
+    return add_view(*outage.mutable_views(), alert.view());
   }
-  // A close excuses only silence.
-  if (outage.opens() != 0 && !has(kSilences, alert.reason())) {
+  // A close excuses only its own versions. What follows it is judged by itself.
+  if (outage.opens() != 0 &&
+      reasons::kind_of(alert.reason()) != reasons::kind_of(outage.reason())) {
     outage.clear_opens();
     outage.clear_untold();
   }
-  if (outage.untold() == 0 || !has(kSilences, alert.reason())) outage.set_reason(alert.reason());
+  if (outage.untold() == 0 || !reasons::may_be_close(alert.reason())) {
+    outage.set_reason(alert.reason());
+  }
   std::int64_t untold = outage.untold();
   lower(untold, alert.version());
   outage.set_untold(untold);
-  add_once(*outage.mutable_untold_views(), alert.view());
+  add_view(*outage.mutable_untold_views(), alert.view());
   for (const std::string& name : alert.to()) add_once(*outage.mutable_untold_to(), name);
 }
 
@@ -84,9 +90,10 @@ wire::Alert tell(const std::string& owner, wire::Outage& outage, UnixNanos now) 
   lower(since, outage.untold());
   outage.set_since(since);
   outage.set_told_ns(count(now));
-  for (const std::string& view : outage.untold_views()) add_once(*outage.mutable_views(), view);
+  for (const std::string& view : outage.untold_views()) add_view(*outage.mutable_views(), view);
   for (const std::string& name : outage.untold_to()) add_once(*outage.mutable_to(), name);
   forget_untold(outage);
+  *notice.mutable_to() = outage.to();
   return notice;
 }
 
@@ -109,26 +116,27 @@ bool still_holds(const wire::Alert& alert, const Catalog& catalog) {
          outage.since() <= alert.version();
 }
 
+bool is_excused(const std::string& owner, const Catalog& catalog) {
+  const auto outage = value_in<wire::Outage>(catalog.find(kOutagePrefix + owner));
+  return outage.opens() != 0 && outage.told_ns() == 0;
+}
+
 wire::Outage& Outages::entry_of(const std::string& owner, Draft& draft) const {
   std::optional<wire::Outage>& entry = draft[owner];
   if (!entry) entry = value_in<wire::Outage>(catalog_.find(kOutagePrefix + owner));
   return *entry;
 }
 
-wire::RuleState Outages::recorded_state(const std::string& rule) const {
-  const wire::CatalogEntry* entry = catalog_.find(kRulePrefix + rule);
-  return entry != nullptr ? state_of(catalog_, rule, entry->revision()) : wire::RuleState{};
-}
-
-std::int64_t Outages::missed_from(const std::string& rule) const {
-  const wire::RuleState state = recorded_state(rule);
-  return is_of_outage(state.reason()) ? state.interrupted_from() : 0;
+const std::set<std::string>& Outages::rules_of(const std::string& owner) const {
+  static const std::set<std::string> kNone;
+  const auto found = rules_.by_owner().find(owner);
+  return found != rules_.by_owner().end() ? found->second.ids : kNone;
 }
 
 void Outages::fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) const {
   std::vector<wire::Alert> others;
   for (wire::Alert& alert : alerts) {
-    const bool is_folded = is_of_outage(alert.reason());
+    const bool is_folded = reasons::is_outage(alert.reason());
     if (is_folded && alert.kind() == wire::Alert::INTERRUPTED) {
       note_interruption(alert, now, entry_of(alert.owner(), draft));
     } else if (is_folded) {
@@ -140,96 +148,124 @@ void Outages::fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft
   alerts = std::move(others);
 }
 
-void Outages::find_witnesses() {
-  const auto is_witnessed = [this](const auto& entry) {
-    const auto found = witnesses_.find(entry.first.substr(kOutagePrefix.size()));
-    return found != witnesses_.end() && missed_from(found->second.rule) == found->second.from &&
-           found->second.from >= value_in<wire::Outage>(&entry.second).untold();
-  };
-  if (std::ranges::all_of(catalog_.starting_with(kOutagePrefix), is_witnessed)) return;
-  witnesses_.clear();
-  for (const auto& [key, entry] : catalog_.starting_with(kRulePrefix)) {
-    const std::string rule = key.substr(kRulePrefix.size());
-    const std::int64_t from = missed_from(rule);
-    if (from == 0) continue;
-    Witness& witness = witnesses_[value_in<wire::Rule>(&entry).owner()];
-    if (from > witness.from) witness = {rule, from};
+void Outages::note_lags(UnixNanos now, std::size_t most, Draft& draft) const {
+  const ShardSet lagging = progress_.lagging();
+  if (lagging.none()) return;
+  for (const auto& [owner, own] : rules_.by_owner()) {
+    if (draft.size() >= most) return;
+    if (value_in<wire::Outage>(catalog_.find(kOutagePrefix + owner)).told_ns() != 0) continue;
+    for (const std::string& id : own.ids) {
+      const std::optional<Version> from = progress_.first_lacking(id, lagging);
+      // A shard may have had nothing to do until a new rule came.
+      if (!from || now < *from + Progress::kMostLag) continue;
+      wire::Alert alert = notice_to(owner, wire::Alert::INTERRUPTED, count(*from));
+      alert.set_reason(std::string{reasons::kBehind.text});
+      note_interruption(alert, now, entry_of(owner, draft));
+      break;
+    }
   }
 }
 
-Outages::Verdict Outages::judge(wire::Outage& outage) {
-  const HistoryPtr newest = market_.newest();
-  if (!has(kSilences, outage.reason()) || !newest) return Verdict::kTell;
-  const std::optional<Closes::Finding> found =
-      closes_.latest(market_.settings(), newest->version());
-  if (!found) return Verdict::kWait;
-  // A close does not excuse a version in which prices moved.
-  if (!found->opens || to_version(outage.untold()) <= found->stop) return Verdict::kTell;
-  outage.set_opens(count(*found->opens));
-  outage.set_closed(count(found->stop));
-  return Verdict::kClosed;
+bool Outages::has_witness(const std::string& owner, std::int64_t from) {
+  const auto is_witness = [&](const std::string& id) {
+    const Rule* rule = rules_.find(id);
+    if (rule == nullptr) return false;
+    const wire::RuleState state = state_of(catalog_, id, rule->revision);
+    return reasons::is_outage(state.reason()) && state.interrupted_from() >= from;
+  };
+  if (const auto known = witnesses_.find(owner); known != witnesses_.end()) {
+    if (is_witness(known->second)) return true;
+    witnesses_.erase(known);
+  }
+  const std::set<std::string>& ids = rules_of(owner);
+  const auto found = std::ranges::find_if(ids, is_witness);
+  if (found != ids.end()) witnesses_[owner] = *found;
+  return found != ids.end();
 }
 
-void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_whole, Draft& draft) {
-  find_witnesses();
+bool Outages::is_over(const std::string& owner, const wire::Outage& outage, UnixNanos now) {
+  if (outage.resumed() == 0 && now < to_time(outage.told_ns()) + kShortestOutage) return false;
+  if (witnesses_.contains(owner) && has_witness(owner, 0)) return false;
+  // A shard that has yet to come so far may meet the same outage.
+  const Version passed =
+      std::max(to_version(outage.resumed()), to_version(outage.missed()) + market_.step());
+  const ShardSet unsure = progress_.lagging() | progress_.before(passed);
+  const auto is_unsure = [&](const std::string& id) {
+    return progress_.first_lacking(id, unsure).has_value();
+  };
+  return (unsure.none() || std::ranges::none_of(rules_of(owner), is_unsure)) &&
+         !has_witness(owner, 0);
+}
+
+Outages::Decision Outages::judge(wire::Outage& outage) {
+  const HistoryPtr newest = market_.newest();
+  if (!reasons::may_be_close(outage.reason()) || !newest) return Decision::kTell;
+  const std::optional<Closes::Finding> found =
+      outage.reason() == reasons::kMarketClosed.text
+          ? ends_of_trading_.latest(market_.settings(),
+                                    to_version(outage.untold()) - market_.step())
+          : ends_of_quotes_.latest(market_.settings(), newest->version());
+  if (!found) return Decision::kWait;
+  // A close does not excuse a version in which prices moved.
+  if (!found->opens || to_version(outage.untold()) <= found->stop) return Decision::kTell;
+  outage.set_opens(count(*found->opens));
+  outage.set_closed(count(found->stop));
+  return Decision::kClosed;
+}
+
+void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_whole,
+                     std::size_t most, Draft& draft) {
+  most += draft.size();
+  note_lags(now, most, draft);
   std::map<std::string, wire::Outage> all;
   for (const auto& [key, entry] : catalog_.starting_with(kOutagePrefix)) {
     all[key.substr(kOutagePrefix.size())] = value_in<wire::Outage>(&entry);
   }
   for (const auto& [owner, outage] : draft) all[owner] = outage.value();
-  std::vector<wire::Alert> notices;
   for (auto& [owner, outage] : all) {
+    if (draft.size() >= most && !draft.contains(owner)) continue;
     // Otherwise the rules' states in the catalog may be behind the outage's entry, or ahead of it.
     const bool is_settled = is_whole && !draft.contains(owner);
-    const auto witness = witnesses_.find(owner);
-    const std::int64_t latest = witness != witnesses_.end() ? witness->second.from : 0;
-    if (outage.opens() != 0 && is_settled && latest < outage.untold()) {
+    if (outage.opens() != 0 && is_settled && !has_witness(owner, outage.untold())) {
       forget_untold(outage);
       draft[owner] = outage;
     }
     if (outage.opens() == 0) reopened_at_.erase(owner);
     if (outage.untold() != 0) {
-      const Verdict verdict = outage.opens() != 0 ? judge_close(owner, outage, now) : judge(outage);
-      if (verdict == Verdict::kTell) notices.push_back(tell(owner, outage, now));
-      if (verdict != Verdict::kWait) draft[owner] = outage;
-    } else if (is_settled && latest == 0 &&
-               (outage.resumed() != 0 || now >= to_time(outage.told_ns()) + kShortestOutage)) {
+      const Decision decision =
+          outage.opens() != 0 ? judge_close(owner, outage, now) : judge(outage);
+      if (decision == Decision::kTell) {
+        // Rules that other publishers check may join in a moment, so all their destinations hear.
+        for (const std::string& id : rules_of(owner)) {
+          for (const auto& name : rules_.find(id)->terms.to()) add_once(*outage.mutable_to(), name);
+        }
+        alerts.push_back(tell(owner, outage, now));
+      }
+      if (decision != Decision::kWait) draft[owner] = outage;
+    } else if (is_settled && is_over(owner, outage, now)) {
       if (outage.told_ns() != 0) alerts.push_back(end_of(owner, outage, now));
       draft[owner] = std::nullopt;
     }
   }
-  address(notices, draft);
-  alerts.insert(alerts.end(), notices.begin(), notices.end());
 }
 
-Outages::Verdict Outages::judge_close(const std::string& owner, wire::Outage& outage,
-                                      UnixNanos now) {
+Outages::Decision Outages::judge_close(const std::string& owner, wire::Outage& outage,
+                                       UnixNanos now) {
   const std::chrono::seconds step = market_.step();
   const std::chrono::seconds patience = leeway(step) + kStepsToResume * step;
   const Version last_of_day =
       to_version(outage.closed()) + (market_.settings().max_gap() + 2) * step;
-  if (const HistoryPtr newest = market_.newest(); newest && newest->version() > last_of_day) {
+  const HistoryPtr newest = market_.newest();
+  if (newest && newest->version() > last_of_day &&
+      (outage.reason() != reasons::kMarketClosed.text || !newest->is_closed())) {
     const UnixNanos reopened_at = reopened_at_.try_emplace(owner, now).first->second;
-    return now > reopened_at + patience ? Verdict::kTell : Verdict::kWait;
+    return now > reopened_at + patience ? Decision::kTell : Decision::kWait;
   }
-  if (now <= to_version(outage.opens()) + leeway(step) + step) return Verdict::kWait;
+  reopened_at_.erase(owner);
+  if (now <= to_version(outage.opens()) + leeway(step) + step) return Decision::kWait;
   outage.set_untold(std::max(outage.untold(), outage.opens()));
   outage.set_reason(std::string{kNotOpened});
-  return Verdict::kTell;
-}
-
-/// Rules that other publishers check may join in a moment, so all the owner's destinations hear.
-void Outages::address(std::vector<wire::Alert>& notices, Draft& draft) const {
-  if (notices.empty()) return;
-  std::map<std::string_view, wire::Outage*> told;
-  for (const wire::Alert& notice : notices) told[notice.owner()] = &draft[notice.owner()].value();
-  for (const auto& [key, entry] : catalog_.starting_with(kRulePrefix)) {
-    const auto rule = value_in<wire::Rule>(&entry);
-    const auto found = told.find(rule.owner());
-    if (found == told.end()) continue;
-    for (const std::string& name : rule.to()) add_once(*found->second->mutable_to(), name);
-  }
-  for (wire::Alert& notice : notices) *notice.mutable_to() = told.at(notice.owner())->to();
+  return Decision::kTell;
 }
 
 }  // namespace comove::risk

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -9,7 +10,7 @@
 #include "catalog/catalog.hpp"
 #include "comove/risk.pb.h"
 #include "risk/checking/closes.hpp"
-#include "risk/checking/live_market.hpp"
+#include "risk/checking/progress.hpp"
 
 namespace comove::risk {
 
@@ -24,6 +25,9 @@ inline bool is_an_end(const wire::Alert& alert) {
 /// As lasts(), also for the notice of an outage.
 bool still_holds(const wire::Alert& alert, const Catalog& catalog);
 
+/// Whether the owner has been told of no outage, since the market has closed as usual.
+bool is_excused(const std::string& owner, const Catalog& catalog);
+
 /// Makes one notice for each owner of the interruptions that will pass by themselves, such as those
 /// of a feed that stops, and none of a market's usual close. It folds them into the catalog's
 /// entries, reviews those, and tells the owners.
@@ -36,41 +40,48 @@ class Outages {
   using Draft = std::map<std::string, std::optional<wire::Outage>>;
 
   /// The references outlive this.
-  Outages(Env& env, const Cluster& cluster, std::string_view name, const Catalog& catalog,
-          const LiveMarket& market)
-      : catalog_(catalog), market_(market), closes_(env, cluster, name) {}
+  Outages(Env& env, const Cluster& cluster, std::string_view name,
+          const Evaluation::Sources& sources, const Progress& progress)
+      : catalog_(sources.catalog),
+        rules_(sources.rules),
+        market_(sources.market),
+        progress_(progress),
+        ends_of_quotes_(env, cluster, name, Closes::Of::kQuotes),
+        ends_of_trading_(env, cluster, name, Closes::Of::kTrading) {}
 
   /// Takes such interruptions, and their ends, out of the alerts.
   void fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) const;
 
   /// Adds the notices that are due, and the ends of those that are over. It leaves the draft's
   /// owners for the next time, unless they are only to be told. So it does with all, unless all
-  /// that has been found `is_whole` in the entries and the draft.
-  void review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_whole, Draft& draft);
+  /// that has been found `is_whole` in the entries and the draft. It adds at most `most` owners to
+  /// the draft.
+  void review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_whole, std::size_t most,
+              Draft& draft);
 
  private:
-  /// Of an owner's rules in an outage, the one that was interrupted last.
-  struct Witness {
-    std::string rule;
-    std::int64_t from = 0;
-  };
-  enum class Verdict : std::uint8_t { kWait, kClosed, kTell };
+  enum class Decision : std::uint8_t { kWait, kClosed, kTell };
 
   wire::Outage& entry_of(const std::string& owner, Draft& draft) const;
-  wire::RuleState recorded_state(const std::string& rule) const;
-  /// The first version that the rule has missed in an outage, or 0.
-  std::int64_t missed_from(const std::string& rule) const;
-  void find_witnesses();
+  const std::set<std::string>& rules_of(const std::string& owner) const;
+  /// Notes an interruption for the owners of rules in shards that lag, up to `most` in the draft.
+  void note_lags(UnixNanos now, std::size_t most, Draft& draft) const;
+  /// Whether the state of one of the owner's rules tells of an outage from that version or later.
+  bool has_witness(const std::string& owner, std::int64_t from);
+  /// Whether each of the owner's rules is known to be checked again, or stopped for another reason.
+  bool is_over(const std::string& owner, const wire::Outage& outage, UnixNanos now);
   /// Sets the outage's `opens` for a usual close.
-  Verdict judge(wire::Outage& outage);
-  Verdict judge_close(const std::string& owner, wire::Outage& outage, UnixNanos now);
-  void address(std::vector<wire::Alert>& notices, Draft& draft) const;
+  Decision judge(wire::Outage& outage);
+  Decision judge_close(const std::string& owner, wire::Outage& outage, UnixNanos now);
 
   const Catalog& catalog_;
+  const Rules& rules_;
   const LiveMarket& market_;
-  Closes closes_;
-  /// By owner.
-  std::map<std::string, Witness> witnesses_;
+  const Progress& progress_;
+  Closes ends_of_quotes_;
+  Closes ends_of_trading_;
+  /// By owner, the rule that has_witness() has last found.
+  std::map<std::string, std::string> witnesses_;
   /// By owner: when the market was first seen to go on after what looked like its close.
   std::map<std::string, UnixNanos> reopened_at_;
 };

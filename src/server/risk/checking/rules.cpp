@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "exposure/rule_checker.hpp"
 #include "risk/checking/shard_of.hpp"
 #include "users/entries.hpp"
 #include "users/keyring.hpp"
@@ -13,15 +14,17 @@ std::size_t weight_of(const wire::CatalogEntry& rule) {
   return 1 + rule.value().size() / kRuleBytes;
 }
 
-Rule::Rule(const wire::CatalogEntry& entry, const Aliases& aliases)
+Rule::Rule(const wire::CatalogEntry& entry, const Aliases& aliases, bool is_secured)
     : terms(value_in<wire::Rule>(&entry)),
       revision(entry.revision()),
       weight(weight_of(entry)),
       after(std::max(to_version(entry.sealed()),
                      std::chrono::floor<std::chrono::seconds>(to_time(entry.written_ns())))),
       maker(users::caller_in(terms.grant()).value_or(users::Caller{})) {
+  has_no_owner = is_secured && maker.name == users::kAnyone;
+  if (has_no_owner) maker = {};
   maker.is_unlimited = maker.name == users::kAnyone || maker.name == users::kNodeFile;
-  bare_maker = {.name = maker.name, .rights = {users::Right::kRead}};
+  bare_maker = {.name = maker.name, .rights = {users::Right::kRead}, .is_former = true};
   for (const std::string& symbol : terms.symbols()) watched.push_back(aliases.key_of(symbol));
 }
 
@@ -47,8 +50,10 @@ void Rules::take(std::string_view key, const wire::CatalogEntry* entry, const Al
     if (owner->second.ids.empty()) owners_.erase(owner);
     if (rules.empty()) by_view_.erase(former.mapped());
   }
+  covering_.erase(id);
   if (entry == nullptr) return;
-  Rule rule(*entry, aliases);
+  Rule rule(*entry, aliases, is_secured_);
+  if (covers_each_book(rule.terms)) covering_.insert(id);
   weight_ += rule.weight;
   OfOwner& owner = owners_[rule.terms.owner()];
   owner.weight += rule.weight;
@@ -69,10 +74,14 @@ const Rule* Rules::find(const std::string& id) const {
   return view != view_of_.end() ? &by_view_.at(view->second).at(id) : nullptr;
 }
 
+const users::Caller& Rules::last_credential_of(const Rule& rule) const {
+  const auto newest = rule.maker.token.empty() ? sign_ins_.find(rule.maker.name) : sign_ins_.end();
+  return newest != sign_ins_.end() ? newest->second : rule.maker;
+}
+
 const users::Caller* Rules::credential_of(const Rule& rule, const Catalog& catalog,
                                           UnixNanos now) const {
-  const auto newest = rule.maker.token.empty() ? sign_ins_.find(rule.maker.name) : sign_ins_.end();
-  const users::Caller& owner = newest != sign_ins_.end() ? newest->second : rule.maker;
+  const users::Caller& owner = last_credential_of(rule);
   return users::verdict_on(owner, &catalog, now) == users::Verdict::kValid ? &owner : nullptr;
 }
 

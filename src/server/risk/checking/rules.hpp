@@ -21,7 +21,7 @@ inline const std::string kSignInPrefix = prefix_of(KeyKind::kSignIn);
 std::size_t weight_of(const wire::CatalogEntry& rule);
 
 struct Rule {
-  Rule(const wire::CatalogEntry& entry, const Aliases& aliases);
+  Rule(const wire::CatalogEntry& entry, const Aliases& aliases, bool is_secured = false);
 
   wire::Rule terms;
   std::uint64_t revision;
@@ -33,14 +33,18 @@ struct Rule {
   users::Caller bare_maker;
   /// The keys of its symbols.
   std::vector<std::uint64_t> watched;
+  /// It was made before the cluster was secured, and so has no rights.
+  bool has_no_owner = false;
+  /// Of a part: its shard has no room for it. It stands for all such of its rule there.
+  bool is_surplus = false;
 };
 
 /// The caller's credential for their rules, which a sign-out does not end. It lasts as long as
 /// their token, or else as their session would.
 std::string grant_for_rules(users::Caller who);
 
-/// Some rules' revisions, by their ids.
-using Revisions = std::map<std::string, std::uint64_t>;
+/// By owner, the destinations for which too many of their alerts wait.
+using Backlogs = std::map<std::string, std::set<std::string>>;
 
 /// The catalog's rules, and their owners' rights.
 class Rules {
@@ -51,6 +55,8 @@ class Rules {
     std::set<std::string> ids;
     std::size_t weight = 0;
   };
+
+  explicit Rules(bool is_secured = false) : is_secured_(is_secured) {}
 
   /// These take the catalog's present entry under a key with their prefix, or null for none.
   void take(std::string_view key, const wire::CatalogEntry* entry, const Aliases& aliases);
@@ -66,11 +72,23 @@ class Rules {
   /// The rule's owner as of now: with the token that made it, or else with their newest sign-on.
   /// Null if that has ended, or a restore holds it.
   const users::Caller* credential_of(const Rule& rule, const Catalog& catalog, UnixNanos now) const;
+  /// The same, whether or not it has ended.
+  const users::Caller& last_credential_of(const Rule& rule) const;
+  /// Who the rule reads as: that credential, or else its bare maker.
+  const users::Caller& reader_of(const Rule& rule, const Catalog& catalog, UnixNanos now) const {
+    const users::Caller* credential = credential_of(rule, catalog, now);
+    return credential != nullptr ? *credential : rule.bare_maker;
+  }
+  bool is_secured() const { return is_secured_; }
+  /// The ids of those that cover each book.
+  const std::set<std::string>& covering() const { return covering_; }
 
   /// Whether the rules need to hear of a sign-on by that name.
   bool follows(const std::string& owner) const;
 
  private:
+  bool is_secured_;
+  std::set<std::string> covering_;
   std::map<std::string, OfView> by_view_;
   std::map<std::string, std::string> view_of_;
   std::map<std::string, OfOwner> owners_;

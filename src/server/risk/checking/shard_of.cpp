@@ -30,6 +30,8 @@ std::string part_id(std::string_view rule, std::string_view book) {
   return fmt::format("{}{}{:016x}", rule, kPartMark, hash_of(book));
 }
 
+std::string part_prefix(std::string_view rule) { return std::string{rule} + kPartMark; }
+
 std::string_view rule_in(std::string_view id) { return id.substr(0, id.find(kPartMark)); }
 
 std::size_t shard_of_part(std::string_view id) {

@@ -22,6 +22,8 @@ std::size_t shard_of(std::string_view id, const wire::Rule& terms);
 
 /// A rule that covers each book has a *part* for each, which goes with that book. This is its id.
 std::string part_id(std::string_view rule, std::string_view book);
+/// What the ids of all its parts start with.
+std::string part_prefix(std::string_view rule);
 
 /// These two take the id of a rule or of a part.
 std::string_view rule_in(std::string_view id);

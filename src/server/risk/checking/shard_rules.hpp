@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstdint>
-#include <deque>
 #include <map>
 #include <set>
 #include <string>
@@ -20,6 +19,11 @@ class ShardRules {
   /// By the id of their view. None is empty.
   using ByView = std::map<std::string, Rules::OfView>;
 
+  /// The cluster takes no further rule on every book that would make more parts than this.
+  static constexpr std::size_t kMostParts = 500'000;
+  /// New books and shares make parts too, and a shard has no more than these.
+  static constexpr std::size_t kMostPartsInShard = kMostParts / kShards * 5 / 4;
+
   /// The references outlive this.
   ShardRules(Env& env, const Catalog& catalog, const Rules& rules, const Books& books)
       : env_(env), catalog_(catalog), rules_(rules), books_(books) {}
@@ -34,9 +38,17 @@ class ShardRules {
   /// Call it once Rules has taken a change of that rule.
   void take(const std::string& id);
 
-  /// Brings some rules' parts up to date with the books that they may read. Call it often. New
-  /// parts apply after `sealed`.
+  /// Call it once Books has taken a change that may have made, deleted or shared that book.
+  void take_book(const std::string& id);
+
+  /// Brings some rules' parts up to date with their owners' rights. Call it often. New parts apply
+  /// after `sealed`.
   void review(UnixNanos now, Version sealed);
+
+  /// About how many parts all shards have.
+  std::size_t all_parts() const;
+  /// Those that a rule on every book watches, so that any shard may need them.
+  std::set<std::string> covered_views() const;
 
   /// The list views that these shards need. A rule on events needs a long past, so every
   /// publisher follows its view.
@@ -45,6 +57,17 @@ class ShardRules {
   bool take_news() { return std::exchange(has_news_, false); }
 
  private:
+  /// A rule that covers each book.
+  struct Covering {
+    /// Its parts are of the books that this caller may read.
+    users::Caller reader;
+    /// Those that have no room for all of them.
+    ShardSet full;
+  };
+
+  /// Returns the part's id.
+  std::string add_part(const std::string& id, Covering& covering, const BookHead& head,
+                       Version after);
   void add(const std::string& id, std::size_t shard, const Rule& rule);
   void remove(const std::string& id);
   void expand(const std::string& id, Version after);
@@ -56,15 +79,15 @@ class ShardRules {
   UnixNanos now_;
   ShardSet listed_;
   std::array<ByView, kShards> shards_;
+  std::array<std::size_t, kShards> parts_{};
   /// The shard and view of each that is listed.
   std::map<std::string, std::pair<std::size_t, std::string>> places_;
   /// Of all shards: the rules that cover each book, and the views of those on lists' events.
-  std::set<std::string> covering_;
+  std::map<std::string, Covering> covering_;
   std::map<std::string, std::string> event_views_;
   bool has_news_ = false;
-  /// The rules whose parts are due, and what the books were at when they became so.
-  std::deque<std::string> unreviewed_;
-  std::uint64_t access_changes_ = 0;
+  /// The rules whose parts are due.
+  std::set<std::string> unreviewed_;
   Instant reviewed_at_;
 };
 

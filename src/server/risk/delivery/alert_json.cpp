@@ -88,7 +88,8 @@ std::string text_of(const Alert& alert) {
       return fmt::format("the {}{}{} from {} is over", is_outage ? "interruption" : "breach",
                          book.empty() ? "" : " of ", book, time_of(alert.since()));
     case Alert::INTERRUPTED:
-      return fmt::format("{} may miss alerts from {} on: {}", is_outage ? "your rules" : "the rule",
+      return fmt::format("{} may miss alerts{}{} from {} on: {}",
+                         is_outage ? "your rules" : "the rule", book.empty() ? "" : " about ", book,
                          time_of(alert.version()), alert.reason());
     case Alert::RESUMED:
       return fmt::format("{} checked again, after an interruption from {}",

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "risk/checking/outages.hpp"
@@ -40,34 +41,28 @@ bool is_owed(const wire::Alert& alert, const wire::Alerting& alerting) {
                              [&](const auto& delivery) { return is_owed_to(alert, delivery); });
 }
 
-std::optional<Revisions> rules_to_hold(AlertLog& log, const wire::Alerting& alerting,
-                                       const Rules& rules) {
+std::optional<Backlogs> backlogs_in(AlertLog& log, const wire::Alerting& alerting) {
   std::uint64_t through = alerting.last_id();
   for (const auto& delivery : alerting.deliveries())
     through = std::min(through, delivery.through());
   const std::optional<AlertLog::Alerts> waiting =
       log.after(through, SIZE_MAX, [&](const auto& alert) { return is_owed(alert, alerting); });
   if (!waiting) return std::nullopt;
-  Revisions held;
-  if (waiting->size() <= kMostUndelivered) return held;
-  absl::flat_hash_map<std::string_view, std::size_t> of_owner;
-  for (const wire::Alert* alert : *waiting) ++of_owner[alert->owner()];
-  absl::flat_hash_map<std::string, std::vector<const wire::Alert*>> of_rule;
-  for (const wire::Alert* alert : *waiting) {
-    const bool has_too_many = of_owner[alert->owner()] > kMostUndelivered / of_owner.size();
-    if (has_too_many) of_rule[alert->rule()].push_back(alert);
-  }
-  for (const auto& [id, alerts] : of_rule) {
-    const Rule* rule = rules.find(id);
-    if (rule == nullptr) continue;
-    const auto is_blocked = [&, &own = alerts](const wire::Alerting::Delivery& delivery) {
+  Backlogs backlogs;
+  if (waiting->size() <= kMostUndelivered) return backlogs;
+  absl::flat_hash_map<std::string_view, AlertLog::Alerts> by_owner;
+  for (const wire::Alert* alert : *waiting) by_owner[alert->owner()].push_back(alert);
+  for (const auto& [owner, own] : by_owner) {
+    if (own.size() <= kMostUndelivered / by_owner.size()) continue;
+    for (const wire::Alerting::Delivery& delivery : alerting.deliveries()) {
+      if (delivery.error().empty() && waiting->size() <= kMostUndeliveredInABurst) continue;
       const auto waits = [&](const wire::Alert* alert) { return is_owed_to(*alert, delivery); };
-      return std::ranges::count(rule->terms.to(), delivery.destination()) > 0 &&
-             std::cmp_greater(std::ranges::count_if(own, waits), kMostUndeliveredOfOne);
-    };
-    if (std::ranges::any_of(alerting.deliveries(), is_blocked)) held.emplace(id, rule->revision);
+      if (std::cmp_greater(std::ranges::count_if(own, waits), kMostUndeliveredOfOne)) {
+        backlogs[std::string{owner}].insert(delivery.destination());
+      }
+    }
   }
-  return held;
+  return backlogs;
 }
 
 Sender::Sender(Env& env, std::string cluster, AlertLog& log, Transport transport,
@@ -87,6 +82,11 @@ void Sender::send(const Catalog& catalog, const wire::Alerting& recorded, UnixNa
     if (std::exchange(route.revision, entry.revision()) != entry.revision()) route.due = env_.now();
     if (!route.is_busy && env_.now() >= route.due) send_to(route, entry, catalog, recorded, now);
   }
+}
+
+bool Sender::has_duties() const {
+  return std::ranges::any_of(
+      routes_, [](const auto& each) { return each.second.firing && !each.second.firing->empty(); });
 }
 
 void Sender::pause() {
@@ -133,10 +133,27 @@ std::optional<Firing> Sender::recall(const wire::Alerting::Delivery& delivery,
   const auto least_end = [](const wire::Alert& alert) {
     return UnixNanos{1us * static_cast<std::int64_t>(alert.id())} + Firing::kLeastLife;
   };
+  // Another sender may have failed before it told of these ends. An outage's has no rule.
+  const auto ends =
+      log_.after((now - Firing::kLease).time_since_epoch() / 1us, SIZE_MAX, is_an_end);
+  if (!ends) return std::nullopt;
+  absl::flat_hash_map<std::tuple<std::string_view, std::string_view, std::string_view>,
+                      std::int64_t>
+      ended_since;
+  for (const wire::Alert* end : *ends) {
+    auto& since = ended_since.try_emplace({end->owner(), end->rule(), end->book()}, end->since())
+                      .first->second;
+    since = std::min(since, end->since());
+  }
+  const auto has_just_ended = [&](const wire::Alert& alert) {
+    const auto found = ended_since.find({alert.owner(), alert.rule(), alert.book()});
+    return found != ended_since.end() && alert.version() >= found->second;
+  };
   const auto alerts = log_.after(0, SIZE_MAX, [&](const wire::Alert& alert) {
     return alert.id() <= delivery.through() && !is_an_end(alert) &&
            std::ranges::count(alert.to(), delivery.destination()) > 0 &&
-           (now < least_end(alert) + Firing::kLeastLife || still_holds(alert, catalog));
+           (now < least_end(alert) + Firing::kLease || has_just_ended(alert) ||
+            still_holds(alert, catalog));
   });
   if (!alerts) return std::nullopt;
   Firing firing;

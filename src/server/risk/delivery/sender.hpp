@@ -28,14 +28,15 @@ std::optional<AlertLog::Alerts> undelivered(AlertLog& log, const wire::Alerting:
 bool is_owed(const wire::Alert& alert, const wire::Alerting& alerting);
 
 /// No undelivered alert is dropped. Their number is bounded thus: while more than kMostUndelivered
-/// wait, an owner may have an equal share of that. Of one who has more, a rule is not checked if
-/// its present destinations have yet to take more than kMostUndeliveredOfOne of its alerts.
+/// wait, an owner may have an equal share of that. Of one who has more, no rule is checked that
+/// sends to a destination that fails and has yet to take more than kMostUndeliveredOfOne of theirs.
+/// One that is only slow counts as failing beyond kMostUndeliveredInABurst.
 inline constexpr std::size_t kMostUndelivered = 65'536;
+inline constexpr std::size_t kMostUndeliveredInABurst = 4 * kMostUndelivered;
 inline constexpr std::size_t kMostUndeliveredOfOne = 64;
 
-/// Such rules. Empty while pages are being read.
-std::optional<Revisions> rules_to_hold(AlertLog& log, const wire::Alerting& alerting,
-                                       const Rules& rules);
+/// Such owners and destinations. Empty while pages are being read.
+std::optional<Backlogs> backlogs_in(AlertLog& log, const wire::Alerting& alerting);
 
 /// Sends each destination its recorded alerts, in order, until it has taken them. Each has a lane
 /// of its own.
@@ -55,6 +56,9 @@ class Sender {
 
   /// Starts the posts that are due.
   void send(const Catalog& catalog, const wire::Alerting& recorded, UnixNanos now);
+
+  /// Whether an Alertmanager has yet to hear of an end.
+  bool has_duties() const;
 
   /// Another publisher sends for now.
   void pause();

@@ -1,0 +1,59 @@
+#include "risk/checking/progress.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "wire/versions.hpp"
+
+namespace comove::risk {
+
+void Progress::review() {
+  const Version newest = sources_.market.newest_result();
+  const std::chrono::seconds step = sources_.market.step();
+  // Nobody holds a shard while there are no rules.
+  const bool is_idle = sources_.rules.by_view().empty();
+  for (std::size_t at = 0; at < kShards; ++at) {
+    Mark& mark = marks_.at(at);
+    const wire::CatalogEntry* lease = sources_.catalog.find(kShardPrefix + std::to_string(at));
+    mark.through = to_version(value_in<wire::RuleShard>(lease).through());
+    if (is_idle || mark.through >= std::min(mark.target, newest)) {
+      mark.target = newest;
+      mark.since = env_.now();
+    }
+    const bool is_close = is_idle || mark.through + step + Evaluation::kStaleMargin >= newest;
+    lagging_[at] = env_.now() > mark.since + step + kMostLag || (lagging_[at] && !is_close);
+  }
+}
+
+ShardSet Progress::before(Version version) const {
+  ShardSet shards;
+  for (std::size_t at = 0; at < kShards; ++at) shards[at] = marks_.at(at).through < version;
+  return shards;
+}
+
+ShardSet Progress::with_books() const {
+  const std::uint64_t changes = sources_.books.access_changes();
+  if (std::exchange(access_changes_, changes) == changes) return with_books_;
+  with_books_.reset();
+  for (const auto& [id, head] : sources_.books.heads()) {
+    if (with_books_.set(shard_of(id)).all()) break;
+  }
+  return with_books_;
+}
+
+std::optional<Version> Progress::first_lacking(const std::string& id, ShardSet shards) const {
+  const Rule& rule = *sources_.rules.find(id);
+  ShardSet own = covers_each_book(rule.terms) ? with_books() : ShardSet{};
+  shards &= own.set(shard_of(id, rule.terms));
+  if (shards.none() || state_of(sources_.catalog, id, rule.revision).interrupted_from() != 0) {
+    return std::nullopt;
+  }
+  Version least = Version::max();
+  for (std::size_t at = 0; at < kShards; ++at) {
+    if (shards[at]) least = std::min(least, marks_.at(at).through);
+  }
+  const std::chrono::seconds step = sources_.market.step();
+  return wire::floor_version(std::max(least, rule.after), step) + step;
+}
+
+}  // namespace comove::risk
