@@ -90,6 +90,7 @@ void Service::take(const std::vector<std::string>& keys) {
       parts_->alerter.take_book(key.substr(kBookPrefix.size()));
     }
     const wire::CatalogEntry* entry = catalog_.copy().find(key);
+    if (key.starts_with(kHoldPrefix) && entry == nullptr) on_news_();
     if (key.starts_with(kAlertPrefix)) parts().alerts.take(key, entry);
     if (key == factors::kFittedKey) parts().fitter.review(parts().market.usual().past());
     if (key.starts_with(kSignInPrefix)) parts().rules.take_sign_in(key, entry);
