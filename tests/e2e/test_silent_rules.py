@@ -1,4 +1,4 @@
-"""A rule is checked, or its owner is told: with new names, at long steps, and in a closed market."""
+"""A rule is checked, or its owner is told: with new names, at long steps, in a closed market."""
 
 import json
 import time
@@ -17,7 +17,8 @@ LOSING = {"when": "pnl", "deviations": 8, "steps": 1}
 
 def replay(folder, prices, book, *flags):
     books = folder / "books.csv"
-    books.write_text("book,symbol,value\n" + "".join(f"a,{name},{it}\n" for name, it in book.items()))
+    rows = "".join(f"alpha,{symbol},{value}\n" for symbol, value in book.items())
+    books.write_text("book,symbol,value\n" + rows)
     quotes = write_quotes(folder / "quotes.csv", prices)
     return comove("replay", quotes, "--window", 60, "--min-moves", 5, "--json", "--books", books,
                   "--rule", json.dumps(LOSING), *flags)
@@ -40,7 +41,8 @@ def test_a_book_of_new_names_goes_by_the_window(tmp_path, old, usual_days):
     prices.iloc[:240, 0] = np.nan
     done = replay(tmp_path, prices, {"S000": 10, "S001": old}, "--step", 60)
     (alert,) = json_lines(done.stdout)
-    assert (alert["version"], alert["usual_days"]) == (prices.index[330] // 60 * 60 + 60, usual_days)
+    assert alert["version"] == prices.index[330] // 60 * 60 + 60
+    assert alert["usual_days"] == usual_days
 
 
 @pytest.mark.parametrize("step", [7200, DAY])
