@@ -11,6 +11,10 @@ std::string replaced_key(std::string_view key) {
   return prefix_of(KeyKind::kReplacedBook).append(key);
 }
 
+void settle_shares(const wire::CatalogEntry& entry, wire::Book& book) {
+  std::ranges::replace(*book.mutable_shared_after(), kWithThisEntry, entry.sealed());
+}
+
 std::size_t room_to_grow(const std::string& value) {
   // Each earlier revision stands for a bit of the entry's number, which no book takes past 2^32.
   constexpr std::size_t kEarlierBytes = 33 * std::size_t{22};

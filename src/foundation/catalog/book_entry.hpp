@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 #include <string_view>
 
@@ -17,6 +18,17 @@ inline const std::string kBookPrefix = prefix_of(KeyKind::kBook);
 /// attached anew.
 inline constexpr std::size_t kMostChanges = 32;
 inline constexpr std::size_t kMostChangedBytes = 640;
+
+/// In `shared_after`, from format 8: the share begins with this entry.
+inline constexpr std::int64_t kWithThisEntry = INT64_MAX;
+
+/// Puts dates in the place of kWithThisEntry. `book` has the shares of that entry.
+void settle_shares(const wire::CatalogEntry& entry, wire::Book& book);
+
+/// Of the share in that place. It is 0 if that came with the book, or release 0.7.0 stored it.
+inline std::int64_t date_of_share(const wire::Book& book, int place) {
+  return place < book.shared_after_size() ? book.shared_after(place) : 0;
+}
 
 /// How many bytes folds can add to an entry with this value, unless its positions are lost.
 std::size_t room_to_grow(const std::string& value);

@@ -45,7 +45,25 @@ void put_head(wire::Result& result, const wire::ListResult& stored) {
   result.set_next_group_id(stored.next_group_id());
 }
 
+/// Gives each share its date. `logged_after` is the version that was sealed before the entry.
+void settle_shares(wire::ListView& list, std::int64_t logged_after) {
+  auto& dates = *list.mutable_shared_after();
+  // Release 0.8.0 stored only the `defined_after` of the share's time. The latest date that such a
+  // share can have is taken, since any other could show what was never shared.
+  const bool are_exact = dates.size() > list.shares_size();
+  dates.Resize(list.shares_size(), 0);
+  for (std::int64_t& date : dates) {
+    if (date != 0 && are_exact) continue;
+    date = date != 0 && date < list.defined_after() ? list.defined_after() : logged_after;
+  }
+  mark_dates_exact(list);
+}
+
 }  // namespace
+
+void mark_dates_exact(wire::ListView& list) {
+  if (!list.shares().empty()) list.add_shared_after(0);
+}
 
 Definition definition_in(const wire::CatalogEntry* entry) {
   if (entry == nullptr || !entry->key().starts_with(kViewPrefix)) return nullptr;
@@ -58,8 +76,7 @@ Definition definition_in(const wire::CatalogEntry* entry) {
   if (list->defined_after() == 0) {
     list->set_defined_after(std::max<std::int64_t>(entry->sealed(), 1));
   }
-  list->mutable_shared_after()->Resize(list->shares_size(), 0);
-  std::ranges::replace(*list->mutable_shared_after(), 0, list->defined_after());
+  settle_shares(*list, std::max<std::int64_t>(entry->sealed(), 1));
   std::uint64_t hash = stable_hash(list->view().SerializeAsString());
   for (const std::string& symbol : list->symbols()) hash = stable_hash(symbol, hash);
   list->set_fingerprint(hash);

@@ -43,6 +43,11 @@ inline std::string_view name_of(std::string_view id) { return id.substr(0, id.fi
 
 using Definition = std::shared_ptr<const wire::ListView>;
 
+/// Ends a `shared_after` in which each date is the version that was sealed as its share was logged,
+/// or 0 for a share that this entry gives. The mark is one more element, so it stays with the
+/// dates.
+void mark_dates_exact(wire::ListView& list);
+
 /// The entry's view, with its `definition` set. Null for no entry, or one that holds no such view.
 Definition definition_in(const wire::CatalogEntry* entry);
 

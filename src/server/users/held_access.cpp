@@ -162,7 +162,15 @@ void reinstate(wire::CatalogChange& change, const HeldPart& held, const Catalog&
   const wire::CatalogEntry& entry = *catalog.find(prefix_of(held.kind) + held.id);
   catalog.require_unchanged(change, entry.key());
   remove(change, kHeldPrefix + entry.key());
-  rewrite(change, entry, entry.value() + catalog.held_of(entry.key())->value());
+  std::string part = catalog.held_of(entry.key())->value();
+  // A view loses its held shares as it changes, but a book's owner may have traded in private.
+  if (held.kind == KeyKind::kBook) {
+    auto shared = parsed<wire::Book>(*catalog.held_of(entry.key()));
+    shared.clear_shared_after();
+    shared.mutable_shared_after()->Resize(shared.shares_size(), risk::kWithThisEntry);
+    part = shared.SerializeAsString();
+  }
+  rewrite(change, entry, entry.value() + part);
 }
 
 }  // namespace comove::users

@@ -8,6 +8,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "catalog/share.hpp"
 #include "users/shares.hpp"
 
 namespace comove::users {
@@ -15,14 +16,9 @@ namespace {
 
 constexpr auto kRightNames = std::to_array<std::string_view>(
     {"read", "create", "read_all_books", "export", "feed", "operate", "manage_all_views"});
-constexpr std::string_view kManage = "manage:";
 constexpr std::string_view kTeam = "team:";
 constexpr std::string_view kEveryone = "everyone";
 constexpr std::size_t kMaxShareBytes = 160;
-
-std::string_view whom_of(std::string_view share) {
-  return share.substr(share.starts_with(kManage) ? kManage.size() : 0);
-}
 
 bool has_kind(std::string_view whom) {
   return whom.starts_with("user:") || whom.starts_with("token:") || whom.starts_with(kTeam);
@@ -37,7 +33,7 @@ bool may_manage(const Caller& caller, const Thing& thing) {
     return true;
   }
   return thing.owner == caller.name || std::ranges::any_of(thing.shares, [&](const auto& share) {
-           return share.starts_with(kManage) && is_among(caller, whom_of(share));
+           return share.starts_with(kManageMark) && is_among(caller, whom_of(share));
          });
 }
 

@@ -1,11 +1,13 @@
 #include "risk/books/book.hpp"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
 #include "catalog/list_view.hpp"
+#include "catalog/share.hpp"
 #include "view/digest.hpp"
 
 namespace comove::risk {
@@ -75,11 +77,14 @@ wire::Positions attach(std::string_view id, Values values, wire::Book& book,
   return base;
 }
 
-/// For a share that the book's next revision is to have.
-std::int64_t shared_after(const wire::Book& book, const std::string& share, Version shown) {
-  const auto at = static_cast<int>(std::ranges::find(book.shares(), share) - book.shares().begin());
-  if (at == book.shares_size()) return count(shown);
-  return at < book.shared_after_size() ? book.shared_after(at) : 0;
+/// For a share that the book's next revision is to have. `fresh` is the date of a new one.
+std::int64_t shared_after(const wire::Book& book, const std::string& share, std::int64_t fresh) {
+  std::optional<std::int64_t> date;
+  for (int at = 0; at < book.shares_size(); ++at) {
+    if (whom_of(book.shares(at)) != whom_of(share)) continue;
+    date = std::min(date.value_or(INT64_MAX), date_of_share(book, at));
+  }
+  return date.value_or(fresh);
 }
 
 /// Makes the change replace `former`, which is null for a new book, if that is still there.
@@ -158,6 +163,7 @@ std::uint64_t Aliases::key_of(std::string_view name) const { return symbol_key(s
 
 BookHead::BookHead(wire::CatalogEntry stored) : entry(std::move(stored)) {
   book.ParseFromString(entry.value());
+  settle_shares(entry, book);
   revision = revision_of(entry, book);
   sealed = sealed_of(entry, book);
   thing_ = {users::Thing::Kind::kBook, book.owner(), {book.shares().begin(), book.shares().end()}};
@@ -173,9 +179,8 @@ Version BookHead::counts_after(const users::Caller& who) const {
   std::int64_t shared = users::may(who, users::Action::kRead, only) ? 0 : INT64_MAX;
   for (int at = 0; at < book.shares_size(); ++at) {
     only.shares = {book.shares(at)};
-    if (users::may(who, users::Action::kRead, only)) {
-      shared = std::min(shared, at < book.shared_after_size() ? book.shared_after(at) : 0);
-    }
+    if (users::may(who, users::Action::kRead, only))
+      shared = std::min(shared, date_of_share(book, at));
   }
   return to_version(std::max(shared, book.earlier().empty() ? sealed : book.earlier(0).sealed()));
 }
@@ -247,8 +252,9 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
   book.set_owner(thing.owner);
   book.set_made_at(count(shown));
   book.mutable_shares()->Add(thing.shares.begin(), thing.shares.end());
+  const std::int64_t fresh = format >= wire::kFormat8 ? kWithThisEntry : count(shown);
   for (const std::string& share : thing.shares) {
-    book.add_shared_after(former != nullptr ? shared_after(former->book, share, shown) : 0);
+    book.add_shared_after(former != nullptr ? shared_after(former->book, share, fresh) : 0);
   }
   succeed(former, trades, entry.key(), book, draft.change);
   book.clear_through();

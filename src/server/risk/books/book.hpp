@@ -81,7 +81,8 @@ struct BookHead {
   }
   /// Whether the book was made before any later version was shown.
   bool existed_at(Version version) const;
-  /// For one who may read it: its gains are theirs to see for the versions after this.
+  /// For one who may read it: no version up to this is theirs. Before format 8 a share could be
+  /// dated too early, which Books::readable_after() makes good.
   Version counts_after(const users::Caller& who) const;
 
   wire::CatalogEntry entry;

@@ -82,6 +82,7 @@ void Books::take_head(const std::string& id, const wire::CatalogEntry* entry) {
   const auto circle = [](const BookHead& of) { return Circle{of.book.owner(), of.thing().shares}; };
   const bool has_moved = !is_same || circle(*former) != circle(*head);
   access_changes_ += has_moved ? 1 : 0;
+  if (has_moved) book.shared_after.clear();
   if (former) tally(*former, false);
   if (former && has_moved) {
     const auto own = circles_.find(circle(*former));

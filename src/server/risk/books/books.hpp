@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <tuple>
@@ -46,8 +47,6 @@ class Books {
     std::vector<Change> changes;
     bool is_coming = false;
     bool is_lost = false;
-    /// The book was not shared with the caller all that time.
-    bool is_hidden = false;
   };
 
   /// As of the books' entries.
@@ -107,13 +106,16 @@ class Books {
   Found at(const HeadPtr& head, Version version = Version::max());
   /// Starts to read what at() needs, and builds nothing. Returns whether nothing is left to read.
   bool fetch(const HeadPtr& head, Version version = Version::max());
-  /// As at(), but the present revision stands in for one that was not shared with the caller.
+  /// What one who may read the book now has a right to: the versions after this one, which is
+  /// `from` or later. Empty while that is being read. Whatever tells a user of the past asks this.
+  std::optional<Version> readable_after(const users::Caller& who, const HeadPtr& head,
+                                        Version from);
+  /// As at(), but the present revision stands in for what the caller has no right to.
   Found shown_to(const users::Caller& who, const HeadPtr& head, Version version);
   /// The present entry's positions after these, which are the first of trades_in().
   Found after(const HeadPtr& head, Trades trades);
   /// What counts at `to`, and did not yet at `from`.
-  Changes changes(const HeadPtr& head, Version from, Version to,
-                  const users::Caller* who = nullptr);
+  Changes changes(const HeadPtr& head, Version from, Version to);
 
   /// While this stays the same, what is coming only waits for its turn or its answer.
   std::uint64_t failed_reads() const { return attachments_.failures(); }
@@ -138,6 +140,8 @@ class Books {
     HeadPtr head;
     Trades trades;
     bool is_coming = false;
+    /// The last version that it counts for, if stretch_at() has found it for one of its own.
+    Version until = Version::max();
   };
   struct Book {
     /// Null if only trades are left of it.
@@ -147,6 +151,8 @@ class Books {
     std::size_t traded_bytes = 0;
     /// In rising order of revision.
     std::vector<Kept<RevisionPtr>> built;
+    /// By a present share and its date: it is known to hold for the versions after this one.
+    std::map<std::pair<std::string, std::int64_t>, Version> shared_after;
   };
   /// The books that have the same owner and shares.
   using Circle = std::pair<std::string, std::vector<std::string>>;
@@ -162,6 +168,8 @@ class Books {
   const Book* book_named(std::string_view id) const;
   static Stretch present(const Book& book);
   Stretch stretch_at(const Book& book, Version version);
+  /// As readable_after(), for the present share in that place.
+  std::optional<Version> shared_after(Book& book, int place, Version from);
   Stretch former(const BookHead& head, const wire::Book::Earlier& earlier);
   /// Adds this stretch, and then those back to number `floor` that may bear on the versions.
   void collect(const Stretch& stretch, std::uint64_t floor, Version from, Version to,

@@ -1,6 +1,7 @@
 // The part of Books that finds the positions of any time.
 #include <algorithm>
 
+#include "catalog/share.hpp"
 #include "risk/books/books.hpp"
 
 namespace comove::risk {
@@ -117,7 +118,9 @@ Books::Stretch Books::former(const BookHead& head, const wire::Book::Earlier& ea
 Books::Stretch Books::stretch_at(const Book& book, Version version) {
   Stretch stretch = present(book);
   while (const auto* earlier = stretch.head ? step_back(*stretch.head, version) : nullptr) {
+    const Version until = to_version(stretch.head->sealed);
     stretch = former(*stretch.head, *earlier);
+    stretch.until = until;
   }
   return stretch;
 }
@@ -129,11 +132,57 @@ Books::Found Books::at(const HeadPtr& head, Version version) {
   return build(*book, stretch.head, counting_at(stretch.trades, version));
 }
 
+std::optional<Version> Books::shared_after(Book& book, int place, Version from) {
+  const HeadPtr head = book.head;
+  const std::string& share = head->book.shares(place);
+  const std::int64_t date = date_of_share(head->book, place);
+  const auto has_share = [&](const wire::Book& then) {
+    for (int at = 0; at < then.shares_size(); ++at) {
+      if (whom_of(then.shares(at)) == whom_of(share) && date_of_share(then, at) == date)
+        return true;
+    }
+    return false;
+  };
+  Version& known = book.shared_after.try_emplace({share, date}, Version::max()).first->second;
+  Version after = std::max(from, to_version(date));
+  while (after < known) {
+    const Stretch stretch = stretch_at(book, after + 1s);
+    if (stretch.is_coming) return std::nullopt;
+    // What is lost shows nothing, and whoever reads it says so.
+    if (!stretch.head) break;
+    if (has_share(stretch.head->book)) {
+      known = after;
+    } else {
+      const Version begins = to_version(stretch.head->sealed);
+      after = begins > after ? begins : stretch.until;
+    }
+  }
+  return after;
+}
+
+std::optional<Version> Books::readable_after(const users::Caller& who, const HeadPtr& head,
+                                             Version from) {
+  Book* book = book_of(*head);
+  if (book == nullptr) return Version::max();
+  const HeadPtr present = book->head;
+  users::Thing only{users::Thing::Kind::kBook, present->book.owner()};
+  if (users::may(who, users::Action::kRead, only)) return from;
+  Version earliest = Version::max();
+  for (int place = 0; place < present->book.shares_size(); ++place) {
+    only.shares = {present->book.shares(place)};
+    if (!users::may(who, users::Action::kRead, only)) continue;
+    const std::optional<Version> after = shared_after(*book, place, from);
+    if (!after) return std::nullopt;
+    earliest = std::min(earliest, *after);
+  }
+  return earliest;
+}
+
 Books::Found Books::shown_to(const users::Caller& who, const HeadPtr& head, Version version) {
-  Found then = at(head, version);
-  const bool is_hidden =
-      then.revision && !users::may(who, users::Action::kRead, then.revision->head->thing());
-  return is_hidden ? at(head) : then;
+  if (version == Version::max()) return at(head);
+  const std::optional<Version> after = readable_after(who, head, version - 1s);
+  if (!after) return {.is_coming = true};
+  return *after < version ? at(head, version) : at(head);
 }
 
 Books::Found Books::after(const HeadPtr& head, Trades trades) {
@@ -157,8 +206,7 @@ void Books::collect(const Stretch& stretch, std::uint64_t floor, Version from, V
   }
 }
 
-Books::Changes Books::changes(const HeadPtr& head, Version from, Version to,
-                              const users::Caller* who) {
+Books::Changes Books::changes(const HeadPtr& head, Version from, Version to) {
   Book* book = book_of(*head);
   if (book == nullptr) return {.is_lost = true};
   std::vector<Stretch> stretches;
@@ -177,7 +225,6 @@ Books::Changes Books::changes(const HeadPtr& head, Version from, Version to,
   for (const auto first = stretch; stretch != stretches.end(); ++stretch) {
     const BookHead& own = *stretch->head;
     if (stretch != first && own.sealed >= count(to)) break;
-    found.is_hidden |= who != nullptr && !users::may(*who, users::Action::kRead, own.thing());
     if (stretch != first && own.book.through() == 0) {
       const Found before = build(*book, stretch[-1].head, stretch[-1].trades);
       const Found next = build(*book, stretch->head, {});
