@@ -82,8 +82,9 @@ class Accountant {
                                          Version to) {
       if (rows[0].account) all->push_back({from, count(to), ledger.sums(*rows[0].account).gain});
     };
-    service.gains().ask({{{head, to_version(from)}}, to_version(is_live ? newest : past), is_live},
-                        read, [] {});
+    risk::Gains::Question question{
+        {{head, to_version(from)}}, to_version(is_live ? newest : past), is_live};
+    service.gains().ask(question, read, [] {});
   }
 
   void read_steps() {

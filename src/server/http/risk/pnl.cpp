@@ -23,6 +23,8 @@ constexpr std::size_t kMostNamedBooks = 100;
 /// Of one series, and of all names and points that are kept or shown for one request.
 constexpr std::int64_t kMostPoints = 2000;
 constexpr std::size_t kMostItems = 2'000'000;
+/// So many books' earlier entries are asked of the log at once.
+constexpr std::size_t kReadAhead = 1024;
 
 std::optional<Version> version_in(const Target& target, std::string_view name,
                                   const history::Subject& subject) {
@@ -62,6 +64,7 @@ void RiskApi::pnl(const Target& target, const history::Subject& subject, const A
   const Version newest = std::max({subject.last, market ? market->version() : Version{},
                                    publisher_.newest(publisher_.settings()->views(0).name())});
   Gains::Question& question = request->question;
+  question.who = asker.who;
   const Version to = version_in(target, "to", subject).value_or(Version::max());
   question.to = std::min(to, newest);
   question.is_live = to > newest;
@@ -91,7 +94,7 @@ void RiskApi::pnl(const Target& target, const history::Subject& subject, const A
   read(asker, [=, this] { return answer_gains(request, reply); });
 }
 
-std::optional<Response> RiskApi::choose_books(GainRequest& request) {
+std::optional<Jobs::Step> RiskApi::choose_books(GainRequest& request) {
   risk::Books& books = service_.books();
   std::vector<risk::HeadPtr> heads;
   if (request.names.empty()) heads = books.readable(request.who);
@@ -102,17 +105,24 @@ std::optional<Response> RiskApi::choose_books(GainRequest& request) {
   }
   const risk::GainReport& report = request.report;
   Gains::Question& question = request.question;
+  question.books.clear();
   std::size_t items = 0;
+  std::size_t coming = 0;
   const std::size_t points = report.every > 0s ? (question.to - report.from) / report.every : 0;
   for (const risk::HeadPtr& head : heads) {
-    const Version from =
-        std::max(report.from, request.holds_present ? Version{} : head->counts_after(request.who));
-    if (from >= question.to && from > report.from && !question.is_live) continue;
-    question.books.push_back({head, from, request.holds_present ? books.revision_of(*head) : 0});
+    const std::optional<Version> from =
+        request.holds_present
+            ? report.from
+            : books.readable_after(request.who, head,
+                                   std::max(report.from, head->counts_after(request.who)));
+    if (!from && ++coming == kReadAhead) break;
+    if (!from || (*from >= question.to && *from > report.from && !question.is_live)) continue;
+    question.books.push_back({head, *from, request.holds_present ? books.revision_of(*head) : 0});
     items += question.books.size() <= report.limit || question.period == report.every ? points : 0;
     if (question.books.size() <= report.limit)
       items += std::min<std::size_t>(report.names, head->book.size());
   }
+  if (coming > 0) return Jobs::Wait{};
   if (items <= kMostItems) return std::nullopt;
   return limit_response(Status::payload_too_large, "items",
                         fmt::format("an answer has at most {} names and points; ask for fewer "
@@ -139,11 +149,12 @@ bool RiskApi::find_groups(GainRequest& request) {
 
 Jobs::Step RiskApi::answer_gains(const std::shared_ptr<GainRequest>& request,
                                  const history::Reply& reply) {
-  if (!std::exchange(request->has_books, true)) {
-    if (std::optional<Response> refusal = choose_books(*request)) return *refusal;
-  }
   if (!reply.is_wanted())
     return error_response(Status::service_unavailable, history::unwanted().text);
+  if (!request->has_books) {
+    if (std::optional<Jobs::Step> obstacle = choose_books(*request)) return *obstacle;
+    request->has_books = true;
+  }
   if (!find_groups(*request)) return Jobs::Wait{};
   request->report.market = service_.market().newest();
   const auto text = std::make_shared<std::string>();
@@ -168,9 +179,6 @@ Jobs::Step RiskApi::answer_gains(const std::shared_ptr<GainRequest>& request,
       return Jobs::HandedOn{};
     case Gains::Status::kComing:
       return Jobs::Wait{};
-    case Gains::Status::kFull:
-      return too_often("gains",
-                       "too many books and times are being added up; try again in a minute");
     default:
       return error_response(
           Status::not_found,

@@ -82,7 +82,7 @@ class RiskApi {
 
   struct GainRequest;
   Step answer_gains(const std::shared_ptr<GainRequest>& request, const history::Reply& reply);
-  std::optional<Response> choose_books(GainRequest& request);
+  std::optional<Jobs::Step> choose_books(GainRequest& request);
   /// Returns false while the view's groups are being read.
   bool find_groups(GainRequest& request);
 

@@ -8,9 +8,6 @@
 namespace comove::risk {
 namespace {
 
-constexpr Version kLive = Version::max();
-constexpr std::chrono::seconds kDay = 24h;
-
 /// A stretch of steps ends once it has this many returns. Each step counts as a few more.
 constexpr std::size_t kStretchReturns = 4 << 20;
 constexpr std::size_t kStepWeight = 256;
@@ -18,18 +15,22 @@ constexpr std::size_t kStepWeight = 256;
 constexpr std::chrono::seconds kTradesAhead = 30min;
 /// A pass that is further behind holds up no other.
 constexpr std::chrono::seconds kNear = 1min;
-/// Of the passes that are far behind or about the past.
+/// Of the passes that have far to go: how many of one length are begun, and how many of all are at
+/// a stretch.
 constexpr std::ptrdiff_t kMostUnderWay = 3;
+constexpr std::ptrdiff_t kMostStretches = 4;
 
 constexpr Duration kTidyPeriod = 10s;
 constexpr Duration kRetryPause = 200ms;
-/// How long an account is kept after its last use: a day's, another live one, and any other.
-constexpr Duration kDailyLife = 4 * kDay;
-constexpr Duration kLiveLife = 10min;
-constexpr Duration kShortLife = 1min;
-
-/// Some time zone has its midnight then.
-bool may_start_a_day(Version from) { return from.time_since_epoch() % 15min == 0s; }
+/// No more answers are handed to the lane while those that it has are about so many bytes of
+/// accounts, of one user or of all.
+constexpr std::size_t kMostWritingOfOne = 2 << 20;
+constexpr std::size_t kMostWriting = 32 << 20;
+/// Work goes on unasked for so many times as long as its question has waited, within these bounds.
+/// So it outlasts an answer of "ask again", but not a caller who hangs up at once.
+constexpr int kCredit = 4;
+constexpr Duration kLeastCredit = 2s;
+constexpr Duration kMostCredit = 1min;
 
 /// What the ledger is told between two steps.
 struct Booking {
@@ -68,42 +69,55 @@ Gains::Gains(Env& env, const Cluster& cluster, const std::string& name, CatalogC
       timer_(env.every(kTidyPeriod, [this] { tidy_up(); })),
       lane_(env.make_lane("gains")) {}
 
-Gains::Status Gains::ask(const Question& question, Reader read, std::function<void()> done) {
+Gains::Status Gains::ask(Question& question, Reader read, std::function<void()> done) {
   notice_rewinds();
-  const Version to = question.is_live ? kLive : question.to;
+  const Instant now = env_.now();
+  const std::string& user = question.who.name;
+  if (!question.since) question.since = now;
   if (question.is_live) wanted_ = std::max(wanted_, question.to);
   wake();
+  const Instant wanted_until =
+      now + std::clamp(kCredit * (now - *question.since), kLeastCredit, kMostCredit);
+  if (writing_.of(user) >= kMostWritingOfOne || !open_accounts(question, wanted_until)) {
+    return Status::kComing;
+  }
 
   const auto rows = std::make_shared<std::vector<Row>>();
-  const bool has_no_pass_left = !question.is_live && passes_.size() >= kMostPasses;
+  std::vector<Entry*> used;
   Pass* pass = nullptr;
-  bool is_coming = false;
-  for (const auto& [head, from, held] : question.books) {
-    Row& row = rows->emplace_back(Row{head, from});
-    if (from >= question.to) {
-      const Books::Found found = books_.at(head, held != 0 ? kLive : to);
+  bool is_coming = writing_.of_all() >= kMostWriting;
+  std::size_t bytes = 0;
+  for (const Wanted& book : question.books) {
+    Row& row = rows->emplace_back(Row{book.head, book.from});
+    bytes += Account::bytes(book.head->book.size(), 0);
+    if (book.from >= question.to) {
+      const Version to = question.is_live || book.held != 0 ? kLive : question.to;
+      const Books::Found found = books_.shown_to(question.who, book.head, to);
       row.unopened = found.revision;
       is_coming |= found.is_coming;
       continue;
     }
-    const Key key{to,   std::string{head->id()}, created_in(head->entry, head->book),
-                  from, question.period,         held};
-    auto known = entries_.find(key);
-    if (known == entries_.end() && (has_no_pass_left || positions_ > kMostPositions))
-      return Status::kFull;
-    Entry& entry = known != entries_.end() ? known->second : entry_for(key, head);
-    entry.used_at = env_.now();
+    Entry& entry = *used.emplace_back(&entries_.at(key_of(question, book)));
     if (entry.state == Entry::State::kStepsGone) return Status::kStepsGone;
     if (entry.state == Entry::State::kLost) continue;
     is_coming |= entry.pass->at < question.to || (pass != nullptr && pass != entry.pass);
     pass = entry.pass;
+    pass->wanted_until = std::max(pass->wanted_until, wanted_until);
     row.account = entry.account;
   }
   if (is_coming) return Status::kComing;
 
+  for (Entry* entry : used) entry->wanted_until = now;
+  if (pass != nullptr && question.is_live) pass->keeps_up = true;
   const auto ledger = pass != nullptr ? pass->ledger : std::make_shared<GainLedger>();
   const Version at = pass != nullptr ? pass->at.value_or(question.to) : question.to;
-  lane_->post([=, read = std::move(read)] { read(*ledger, *rows, at); }, std::move(done));
+  writing_.add(user, bytes);
+  lane_->post([=, read = std::move(read)] { read(*ledger, *rows, at); },
+              [this, user, bytes, done = std::move(done)] {
+                writing_.remove(user, bytes);
+                done();
+                on_news_();
+              });
   return Status::kReady;
 }
 
@@ -113,19 +127,6 @@ void Gains::notice_rewinds() {
   drop([](const auto&) { return true; });
   confirming_.reset();
   wanted_ = goal_ = {};
-}
-
-Gains::Entry& Gains::entry_for(const Key& key, const HeadPtr& head) {
-  const auto is_unbegun = [&](const PassPtr& it) { return it->to == key.to && !it->at; };
-  auto pass = std::ranges::find_if(passes_, is_unbegun);
-  if (pass == passes_.end()) pass = passes_.insert(pass, std::make_shared<Pass>(Pass{key.to}));
-  auto& made = *entries_
-                    .emplace(key, Entry{head, std::make_shared<Account>(key.period), pass->get(),
-                                        env_.now()})
-                    .first;
-  (*pass)->entries.push_back(&made);
-  positions_ += head->book.size();
-  return made.second;
 }
 
 void Gains::wake() {
@@ -142,23 +143,64 @@ void Gains::work() {
     return it->to == kLive && it->until == goal_ && goal_ - *it->at <= kNear;
   };
   if (std::ranges::none_of(passes_, nears_goal)) goal_ = wanted_;
-  const auto target_of = [&](const Pass& pass) { return pass.to == kLive ? goal_ : pass.to; };
-  // The first of the live ones only keeps up.
-  auto under_way = std::ranges::count_if(
-      passes_, [&](const PassPtr& it) { return it->at && (it->to == kLive || it->at < it->to); });
+  begin_passes();
+  give_turns();
   for (const PassPtr& pass : passes_) {
-    if (!pass->at && under_way++ <= kMostUnderWay) {
-      pass->at = Version::max();
-      for (const auto* entry : pass->entries) pass->at = std::min(*pass->at, entry->first.from);
-    }
     if (!pass->at || pass->reading) continue;
-    if (!pass->until && *pass->at < target_of(*pass)) {
+    if (!pass->until && *pass->at < target_of(*pass) && !needs_turns(*pass) &&
+        (pass->keeps_up || env_.now() < pass->wanted_until)) {
       read_stretch(*pass, target_of(*pass));
     } else if (pass->until && !pass->is_on_lane) {
       bool is_whole = true;
       for (auto* entry : pass->entries) is_whole &= gather(entry->first, entry->second, *pass);
       if (is_whole) hand_over(pass);
     }
+  }
+}
+
+Version Gains::target_of(const Pass& pass) const { return pass.to == kLive ? goal_ : pass.to; }
+
+bool Gains::needs_turns(const Pass& pass) const {
+  return pass.at && !pass.keeps_up && env_.now() < pass.wanted_until &&
+         target_of(pass) - *pass.at > (pass.to == kLive ? kNear : 0s);
+}
+
+void Gains::begin_passes() {
+  for (const PassPtr& pass : passes_) {
+    if (pass->at || (!pass->keeps_up && env_.now() >= pass->wanted_until)) continue;
+    std::ptrdiff_t alike = 0;
+    for (const PassPtr& other : passes_) {
+      if (other->length != pass->length || !needs_turns(*other)) continue;
+      alike += other->user == pass->user ? kMostUnderWay : 1;
+    }
+    if (alike >= kMostUnderWay) continue;
+    pass->at = Version::max();
+    for (const auto* entry : pass->entries) pass->at = std::min(*pass->at, entry->first.from);
+  }
+}
+
+void Gains::give_turns() {
+  std::vector<Pass*> waiting;
+  std::ptrdiff_t busy = 0;
+  for (const PassPtr& pass : passes_) {
+    if (!needs_turns(*pass)) continue;
+    if (pass->until || pass->reading) {
+      ++busy;
+    } else {
+      waiting.push_back(pass.get());
+    }
+  }
+  std::erase_if(turns_, [&](const std::string& user) { return kept_.of(user) == 0; });
+  for (; busy < kMostStretches && !waiting.empty(); ++busy) {
+    const auto next = std::ranges::min_element(waiting, {}, [&](const Pass* pass) {
+      const auto place = std::ranges::find(turns_, pass->user);
+      return std::pair{place == turns_.end() ? -1 : place - turns_.begin(), pass->length};
+    });
+    Pass& pass = **next;
+    waiting.erase(next);
+    std::erase(turns_, pass.user);
+    turns_.push_back(pass.user);
+    read_stretch(pass, target_of(pass));
   }
 }
 
@@ -179,7 +221,10 @@ void Gains::join_passes() {
     }
     lane_->post([into = (*larger)->ledger, from = (*pass)->ledger] { into->absorb(*from); },
                 on_news_);
+    (*larger)->keeps_up |= (*pass)->keeps_up;
+    (*larger)->wanted_until = std::max((*larger)->wanted_until, (*pass)->wanted_until);
     (*pass)->reading.reset();
+    kept_.remove((*pass)->user, kPassBytes);
     pass = passes_.erase(pass);
   }
 }
@@ -284,58 +329,6 @@ void Gains::hand_over(const PassPtr& pass) {
       });
   wake();
   on_news_();
-}
-
-void Gains::tidy_up() {
-  notice_rewinds();
-  if (entries_.empty()) return;
-  const Version newest = newest_();
-  const auto is_daily = [&](const Key& key) {
-    return key.to == kLive && key.held == 0 && key.period == 1min && may_start_a_day(key.from);
-  };
-  std::vector<std::pair<Key, Entry>> tomorrows;
-  drop([&](const Entries::value_type& each) {
-    const auto& [key, entry] = each;
-    const bool is_sound = entry.state == Entry::State::kNew || entry.state == Entry::State::kOpen;
-    const Duration life = key.to != kLive || positions_ > kRoom ? kShortLife
-                          : is_daily(key)                       ? kDailyLife
-                                                                : kLiveLife;
-    const HeadPtr present = books_.head_of(key.book);
-    if (!is_sound || env_.now() - entry.used_at > life || !present ||
-        created_in(present->entry, present->book) != key.created_in) {
-      return true;
-    }
-    if (!is_daily(key) || newest <= key.from + kDay) return false;
-    tomorrows.emplace_back(key, Entry{.head = present, .used_at = entry.used_at});
-    return true;
-  });
-  for (auto& [key, entry] : tomorrows) {
-    key.from += (newest - 1s - key.from) / kDay * kDay;
-    if (!entries_.contains(key)) entry_for(key, entry.head).used_at = entry.used_at;
-  }
-  if (confirming_ || newest <= wanted_) return;
-  confirming_ = catalog_.confirm([this, newest](bool is_current) {
-    const Handle own = std::move(confirming_);
-    if (is_current) wanted_ = std::max(wanted_, newest);
-    wake();
-  });
-}
-
-void Gains::drop(const std::function<bool(const Entries::value_type&)>& is_dropped) {
-  std::vector<Key> keys;
-  std::vector<std::shared_ptr<GainLedger>> swept;
-  for (const PassPtr& pass : passes_) {
-    const std::size_t dropped = std::erase_if(pass->entries, [&](const auto* each) {
-      if (!is_dropped(*each)) return false;
-      keys.push_back(each->first);
-      return true;
-    });
-    if (pass->entries.empty()) pass->reading.reset();
-    if (dropped > 0) swept.push_back(pass->ledger);
-  }
-  std::erase_if(passes_, [](const PassPtr& pass) { return pass->entries.empty(); });
-  for (const Key& key : keys) positions_ -= entries_.extract(key).mapped().head->book.size();
-  for (const auto& ledger : swept) lane_->post([ledger] { ledger->sweep(); }, [] {});
 }
 
 }  // namespace comove::risk

@@ -16,19 +16,23 @@
 #include "client/catalog_client.hpp"
 #include "exposure/gain_ledger.hpp"
 #include "risk/books/books.hpp"
+#include "risk/gains/tally.hpp"
 
 namespace comove::risk {
 
 /// Adds up the log's steps and trades for the books that are asked about, and stores nothing. Each
 /// pass over the log serves all who ask meanwhile. Sums that run up to the present are then kept up
 /// to date, so only the first question about a book and a day waits.
+///
+/// Users take turns, and what is kept is bounded for each and in all. A question that has no room
+/// takes it from the sums that were used longest ago, or else waits.
 class Gains {
  public:
-  /// Positions in all accounts. Beyond the first, idle ones are dropped early.
-  static constexpr std::size_t kRoom = 12'000'000;
-  static constexpr std::size_t kMostPositions = 2 * kRoom;
-  /// Different ends that may be asked for at once.
-  static constexpr std::size_t kMostPasses = 32;
+  /// The bytes that may be kept beyond twice those of a day's sums for all books.
+  struct Room {
+    std::size_t of_one = 64 << 20;
+    std::size_t of_all = 512 << 20;
+  };
 
   struct Wanted {
     HeadPtr head;
@@ -46,9 +50,12 @@ class Gains {
     bool is_live = false;
     /// As for an Account.
     std::chrono::seconds period{};
+    users::Caller who;
+    /// When it was first asked. ask() sets it.
+    std::optional<Instant> since;
   };
 
-  enum class Status { kReady, kComing, kFull, kStepsGone };
+  enum class Status { kReady, kComing, kStepsGone };
 
   /// One of a question's books. Neither of the last two is set if the log has lost its positions.
   struct Row {
@@ -68,15 +75,23 @@ class Gains {
         Books& books, std::function<Version()> newest, std::function<void()> on_news);
 
   /// If it is ready, `read` is run, and then `done` on our own thread. Ask again while it is
-  /// coming.
-  Status ask(const Question& question, Reader read, std::function<void()> done);
+  /// coming, since the work stops if nobody does.
+  Status ask(Question& question, Reader read, std::function<void()> done);
+
+  void set_room(Room room) { room_ = room; }
+  /// What the sums that are kept may take, by the user whose question began them.
+  const Tally& kept() const { return kept_; }
 
   /// Soon does whatever has become possible.
   void wake();
 
  private:
+  static constexpr Version kLive = Version::max();
+  /// A ledger's own tables, for a wide market.
+  static constexpr std::size_t kPassBytes = 8 << 20;
+
   struct Key {
-    /// Version::max() if it is live.
+    /// It may be kLive.
     Version to;
     std::string book;
     std::uint64_t created_in = 0;
@@ -96,7 +111,11 @@ class Gains {
     HeadPtr head;
     AccountPtr account;
     Pass* pass = nullptr;
+    std::string user;
+    std::size_t bytes = 0;
     Instant used_at;
+    /// A question is taken to be waiting for it until then.
+    Instant wanted_until;
     State state = State::kNew;
     /// What the ledger has yet to be told. The trades are all that count at `traded_until`.
     RevisionPtr opening;
@@ -108,6 +127,12 @@ class Gains {
   /// Accounts that move through the log together.
   struct Pass {
     Version to;
+    std::string user;
+    /// Ranges of about one length have the same, and only those wait for each other.
+    int length = 0;
+    /// It pauses then, unless it has reached the present once and only keeps up.
+    Instant wanted_until;
+    bool keeps_up = false;
     std::vector<Entries::value_type*> entries;
     /// Only the lane touches it.
     std::shared_ptr<GainLedger> ledger = std::make_shared<GainLedger>();
@@ -124,8 +149,20 @@ class Gains {
   };
 
   void notice_rewinds();
-  Entry& entry_for(const Key& key, const HeadPtr& head);
+  static Key key_of(const Question& question, const Wanted& book);
+  /// Returns false if there is no room yet for the question's accounts.
+  bool open_accounts(const Question& question, Instant wanted_until);
+  Pass& unbegun_pass(Version to, int length, const std::string& user);
+  void add_entry(const Key& key, Entry entry, Pass& pass);
+  bool make_room(const std::string& user, std::size_t bytes);
+  /// Drops the user's accounts that were used longest ago, until those take at most so much.
+  void shrink(const std::string& user, std::size_t most, bool spares_wanted);
   void work();
+  Version target_of(const Pass& pass) const;
+  /// Whether it has far to go, and is wanted.
+  bool needs_turns(const Pass& pass) const;
+  void begin_passes();
+  void give_turns();
   void join_passes();
   void read_stretch(Pass& pass, Version target);
   /// Returns false while some positions or trades of the stretch are being read.
@@ -143,7 +180,12 @@ class Gains {
   /// What was added up before this last rose may be of a history that the log has lost.
   std::uint64_t rewinds_ = 0;
   Entries entries_;
-  std::size_t positions_ = 0;
+  Room room_;
+  Tally kept_;
+  /// Of the answers that the lane has yet to write.
+  Tally writing_;
+  /// Those who were given a stretch longest ago come first. Others come before them.
+  std::vector<std::string> turns_;
   std::list<PassPtr> passes_;
   /// Live passes are to reach `wanted_`. They all stop at `goal_` first, so that they meet.
   Version wanted_;
