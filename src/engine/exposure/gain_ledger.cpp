@@ -26,20 +26,18 @@ void GainLedger::take(const wire::Step& step) {
     totals_[number].all += moves->changes[number].size();
     totals_[number].gaps += moves->changes[number].gap();
   }
-  for (const AccountPtr& account : std::exchange(unbegun_, {})) account->first_ = last_;
+  for (const AccountPtr& account : std::exchange(unbegun_, {}))
+    account->corrections_.emplace(last_ - 1s);
   if (moves->undoings.empty()) return;
   for (const AccountPtr& account : accounts_) undo(*account, *moves);
 }
 
 void GainLedger::undo(Account& account, const StepMoves& moves) {
   moves.for_each_undone(account.holdings_, [&](Account::Holding& holding, const Undoing& undoing) {
-    if (undoing.jumped_at < account.first_) return;
-    Account::AtJump& then = account.at_jumps_[holding.key];
-    const double kept =
-        common_part(holding.value, then.version == undoing.jumped_at ? then.value : holding.value);
-    holding.basis -= kept * undoing.extra;
-    if (undoing.is_gap) account.gap_basis_ -= kept * undoing.extra;
-    then = {moves.version, holding.value - kept};
+    const Amount extra =
+        account.corrections_->undo(holding.key, holding.value, undoing, moves.version);
+    holding.basis -= extra.all;
+    account.gap_basis_ -= extra.gaps;
   });
 }
 
@@ -71,9 +69,10 @@ void GainLedger::trade(Account& account, std::uint64_t key, double value) {
   if (holding == account.holdings_.end() || holding->key != key) {
     holding = account.holdings_.insert(holding, {key});
   }
-  if (const std::optional<Version> jump = reader_.jump_of(key)) {
-    Account::AtJump& then = account.at_jumps_[key];
-    if (then.version != *jump) then = {*jump, holding->value};
+  if (account.corrections_ && reader_.has_jumped(key)) {
+    account.corrections_->trade(key, holding->value, value, last_);
+  } else if (account.corrections_) {
+    account.corrections_->forget(key);
   }
   holding->number = numbering_->of(key);
   const Total& total = totals_[holding->number];

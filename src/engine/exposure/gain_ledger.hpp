@@ -5,7 +5,6 @@
 
 #include <chrono>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,6 +29,12 @@ class Account {
   /// number of minutes, or 0 for no marks.
   explicit Account(std::chrono::seconds period) : period_(period) {}
 
+  /// About what it takes to keep one.
+  static std::size_t bytes(std::size_t positions, std::size_t marks) {
+    constexpr std::size_t kBare = 1280;
+    return kBare + positions * sizeof(Holding) + marks * sizeof(Mark);
+  }
+
  private:
   friend class GainLedger;
 
@@ -41,17 +46,9 @@ class Account {
     std::uint32_t number = 0;
   };
 
-  /// The part of a position that has counted the jump of that version in full.
-  struct AtJump {
-    Version version;
-    double value = 0;
-  };
-
   std::chrono::seconds period_;
-  /// Of its first step.
-  Version first_ = Version::max();
-  /// By key, where that may differ from the present value.
-  std::map<std::uint64_t, AtJump> at_jumps_;
+  /// From its first step on.
+  std::optional<Corrections> corrections_;
   /// In rising order of key. One that has been sold stays.
   std::vector<Holding> holdings_;
   /// As `basis`, for the gaps of all together.

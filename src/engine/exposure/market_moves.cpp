@@ -33,27 +33,41 @@ double joined(double first, double second) {
   return (first + second) / std::max(1 + first * second / (limit * limit), kReturnUnit);
 }
 
+/// Whether a price that was so far from an earlier one has come back to it.
+bool has_come_back(double before, double now) {
+  const double away = std::abs(before);
+  return away > kReturnLimit / 2.0 &&
+         std::abs(now) <= std::max(std::min<double>(kReturnLimit, away / 2), away / 4);
+}
+
 }  // namespace
 
-std::optional<Undoing> MoveReader::follow_jumps(std::uint64_t key, std::int32_t size, bool is_gap,
-                                                Version version) {
-  std::optional<Undoing> undoing;
-  if (const auto found = jumps_.find(key); found != jumps_.end()) {
-    const Jump jump = found->second;
-    const double left = joined(jump.size, size);
-    if (std::abs(left) <= std::min<double>(kReturnLimit, std::abs(jump.size) / 2.0)) {
-      const double extra = std::round(left) - of_earlier_price(jump.size) - counted(size, is_gap);
-      undoing = {jump.version, extra, is_gap};
-      jumps_.erase(found);
-    }
+Undoing MoveReader::follow(std::vector<Jump>& jumps, Return change, Version version) {
+  const double own = counted(change.size, change.is_gap);
+  const Amount plain{own, change.is_gap ? own : 0};
+  Undoing undoing;
+  for (Jump& jump : jumps) {
+    const double before = std::exchange(jump.size, joined(jump.size, change.size));
+    jump.counted.add(plain);
+    jump.has_gap |= change.is_gap;
+    if (!has_come_back(before, jump.size)) continue;
+    const double across = counted(static_cast<std::int32_t>(std::lround(jump.size)), false);
+    Amount extra{across, jump.has_gap ? across : 0};
+    extra.add(jump.counted, -1);
+    undoing.jumps.push_back({jump.version, extra});
   }
-  if (std::abs(size) > kReturnLimit) jumps_[key] = {version, size};
+  if (std::abs(change.size) > kReturnLimit) {
+    if (jumps.size() == kMostJumps) jumps.erase(jumps.begin());
+    jumps.push_back({version, static_cast<double>(change.size), plain, change.is_gap});
+  }
+  undoing.oldest = jumps.front().version;
   return undoing;
 }
 
-std::optional<Version> MoveReader::jump_of(std::uint64_t key) const {
-  const auto found = jumps_.find(key);
-  return found != jumps_.end() ? std::optional{found->second.version} : std::nullopt;
+void MoveReader::absorb(const MoveReader& other) {
+  for (const auto& [key, jumps] : other.jumps_) {
+    if (std::vector<Jump>& own = jumps_[key]; own.size() < jumps.size()) own = jumps;
+  }
 }
 
 MovesPtr MoveReader::take(const wire::Step& step) {
@@ -65,16 +79,18 @@ MovesPtr MoveReader::take(const wire::Step& step) {
   }
   const Version version = to_version(step.version());
   const Version oldest = version - std::max(kUndoingTime, wire::step_of(step.settings()));
-  absl::erase_if(jumps_, [&](const auto& each) { return each.second.version < oldest; });
-  absl::flat_hash_map<std::uint64_t, Undoing> undoings;
+  absl::erase_if(jumps_, [&](const auto& each) { return each.second.back().version < oldest; });
   std::vector<Change> changes(numbering_->keys.size());
+  // By key, of the changes that are not counted as they came.
+  absl::flat_hash_map<std::uint64_t, Return> returns;
   const auto note = [&](std::uint32_t at, std::int32_t size, bool is_gap) {
     if (at >= changes.size()) changes.resize(at + 1);
     changes[at] = {counted(size, is_gap), is_gap};
-    // A smaller change cannot take back half of a jump.
-    if (std::abs(size) < kReturnLimit / 4) return;
+    const bool is_jump = std::abs(size) > kReturnLimit;
+    if (!is_jump && !is_gap) return;
     const std::uint64_t key = numbering_->keys[at];
-    if (const auto undoing = follow_jumps(key, size, is_gap, version)) undoings[key] = *undoing;
+    if (is_jump) jumps_.try_emplace(key);
+    if (jumps_.contains(key)) returns[key] = {size, is_gap};
   };
   for (int i = 0; Slot & slot : slots_) {
     const std::int32_t size = step.returns(i++);
@@ -89,6 +105,16 @@ MovesPtr MoveReader::take(const wire::Step& step) {
   }
   for (int i = 0; const std::string& symbol : step.gap_symbols()) {
     note(number(symbol), step.gap_returns(i++), true);
+  }
+  absl::flat_hash_map<std::uint64_t, Undoing> undoings;
+  for (auto& [key, jumps] : jumps_) {
+    std::erase_if(jumps, [&](const Jump& jump) { return jump.version < oldest; });
+    const auto found = returns.find(key);
+    const Return change =
+        found != returns.end() ? found->second : Return{changes[numbering_->of(key)].size()};
+    if (change.size == 0) continue;
+    Undoing undoing = follow(jumps, change, version);
+    if (!undoing.jumps.empty()) undoings[key] = std::move(undoing);
   }
   is_shared_ = true;
   if (last_change_ == Version{}) last_change_ = version;

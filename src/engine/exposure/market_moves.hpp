@@ -7,11 +7,11 @@
 #include <cstdint>
 #include <deque>
 #include <memory>
-#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/time.hpp"
+#include "exposure/corrections.hpp"
 
 namespace comove::wire {
 class Step;
@@ -52,20 +52,10 @@ class Change {
   std::int32_t bits_ = 0;
 };
 
-/// A change that takes a price back from a jump, which is a change beyond kReturnLimit.
-struct Undoing {
-  Version jumped_at;
-  /// What it counts for beyond its Change, for a value that has counted the jump in full.
-  double extra = 0;
-  bool is_gap = false;
-};
-/// How long after a jump a change can undo it, unless a step is longer.
+/// How long after a jump, which is a change beyond kReturnLimit, a change can undo it, unless a
+/// step is longer. Only an instrument's last so many can be undone.
 inline constexpr std::chrono::seconds kUndoingTime = 5min;
-
-/// What two values of one position have in common.
-inline double common_part(double one, double other) {
-  return one > 0 ? std::clamp(other, 0.0, one) : std::clamp(other, one, 0.0);
-}
+inline constexpr std::size_t kMostJumps = 32;
 
 /// The changes of one step, whether or not it takes a place in a window. None is clamped.
 struct StepMoves {
@@ -108,15 +98,24 @@ class MoveReader {
   /// step is malformed.
   MovesPtr take(const wire::Step& step);
 
-  /// The version of the instrument's last jump, while that can be undone.
-  std::optional<Version> jump_of(std::uint64_t key) const;
+  /// Whether the instrument has a jump that can still be undone.
+  bool has_jumped(std::uint64_t key) const { return jumps_.contains(key); }
   /// Learns the jumps that a reader which has come as far has seen before our first step.
-  void absorb(const MoveReader& other) { jumps_.insert(other.jumps_.begin(), other.jumps_.end()); }
+  void absorb(const MoveReader& other);
 
  private:
+  /// With the instrument's later changes.
   struct Jump {
     Version version;
+    /// The return across them all, and their plain sum.
+    double size = 0;
+    Amount counted;
+    bool has_gap = false;
+  };
+  /// As the step has it.
+  struct Return {
     std::int32_t size = 0;
+    bool is_gap = false;
   };
   struct Slot {
     std::string symbol;
@@ -126,16 +125,15 @@ class MoveReader {
 
   void follow_slots(const wire::Step& step);
   std::uint32_t number(const std::string& symbol);
-  std::optional<Undoing> follow_jumps(std::uint64_t key, std::int32_t size, bool is_gap,
-                                      Version version);
+  static Undoing follow(std::vector<Jump>& jumps, Return change, Version version);
 
   std::vector<Slot> slots_;
   std::shared_ptr<Numbering> numbering_ = std::make_shared<Numbering>();
   /// Whether a step has the numbering, which therefore must not change.
   bool is_shared_ = false;
   Version last_change_;
-  /// By key.
-  absl::flat_hash_map<std::uint64_t, Jump> jumps_;
+  /// By key, and oldest first.
+  absl::flat_hash_map<std::uint64_t, std::vector<Jump>> jumps_;
 };
 
 /// The moves of the steps within the cluster's reach.

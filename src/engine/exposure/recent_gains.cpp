@@ -87,51 +87,64 @@ void RecentGains::follow(const HistoryPtr& history, const Need& need, const Posi
       held = std::make_shared<const Positions>(traded(*held, trades.first(due)));
     }
     trades = trades.subspan(due);
-    take(*moves, held);
+    take(moves, held);
   }
   at_ = history->version();
   since_ = std::max(since_, at_ - span_);
   while (!steps_.empty() && steps_.front().version <= since_) steps_.pop_front();
 }
 
-void RecentGains::take(const StepMoves& moves, const PositionsPtr& positions) {
-  Step& step = steps_.emplace_back(Step{moves.version, moves.scale});
+void RecentGains::take(const MovesPtr& moves, const PositionsPtr& positions) {
+  Step& step = steps_.emplace_back(Step{moves->version, moves->scale});
   const PositionsPtr former = std::exchange(positions_, positions);
   if (former && former != positions) step.changes = difference(*former, *positions);
-  look_up(moves.numbering, !former || !step.changes.empty());
+  look_up(moves->numbering, !former || !step.changes.empty());
   if (has_deviations_)
     step.unit_deviation = usual_.deviation(history_->past(), positions).value_or(0);
   double gain = 0;
   double of_gaps = 0;
   for (std::size_t i = 0; i < values_.size(); ++i) {
-    const Change change = moves.changes[numbers_[i]];
+    const Change change = moves->changes[numbers_[i]];
     gain += values_[i] * change.size();
     of_gaps += values_[i] * change.gap();
   }
   step.gain = gain;
   step.of_gaps = of_gaps;
-  moves.for_each_undone(*positions, [&](const Position& position, const Undoing& undoing) {
-    if (!step.undone.empty() && step.undone.back().key == position.key) return;
-    const double value = value_in(*positions, position.key);
-    double then = value;
-    for (auto it = steps_.rbegin(); it != steps_.rend() && it->version > undoing.jumped_at; ++it) {
-      then -= value_in(it->changes, position.key);
-    }
-    step.undone.push_back({position.key, undoing, value, then});
+  moves->for_each_undone(*positions, [&](const Position& position, const Undoing&) {
+    if (step.undone.empty() || step.undone.back() != position.key)
+      step.undone.push_back(position.key);
   });
-  std::ranges::sort(step.undone, {}, &Undone::key);
+  std::ranges::sort(step.undone);
+  if (!step.undone.empty()) step.moves = moves;
 }
 
 void RecentGains::for_each_extra(Version after, bool with_gaps, const Visit& visit) const {
-  // By key: the version of an undoing, and the part that has not counted that in full.
-  absl::flat_hash_map<std::uint64_t, std::pair<Version, double>> cancelled;
-  for (const Step& step : steps_) {
-    for (const auto& [key, undoing, value, at_jump] : step.undone) {
-      if (undoing.jumped_at <= after) continue;
-      auto& [version, kept] = cancelled[key];
-      kept = common_part(value, at_jump - (version == undoing.jumped_at ? kept : 0));
-      version = step.version;
-      if (with_gaps || !undoing.is_gap) visit(step, key, kept * undoing.extra);
+  const std::ranges::subrange steps{std::ranges::upper_bound(steps_, after, {}, &Step::version),
+                                    steps_.end()};
+  // By key, of those that have an undoing: first their present values, and then those at `after`.
+  absl::flat_hash_map<std::uint64_t, double> values;
+  for (const Step& step : steps) {
+    for (const std::uint64_t key : step.undone) values.try_emplace(key, value_in(*positions_, key));
+  }
+  if (values.empty()) return;
+  for (const Step& step : steps) {
+    for (const Position& change : step.changes) {
+      if (const auto own = values.find(change.key); own != values.end())
+        own->second -= change.value;
+    }
+  }
+  Corrections corrections(after);
+  for (const Step& step : steps) {
+    for (const Position& change : step.changes) {
+      const auto own = values.find(change.key);
+      if (own == values.end()) continue;
+      const double former = std::exchange(own->second, own->second + change.value);
+      corrections.trade(change.key, former, own->second, step.version - 1s);
+    }
+    for (const std::uint64_t key : step.undone) {
+      const Amount extra =
+          corrections.undo(key, values.at(key), step.moves->undoings.at(key), step.version);
+      visit(step, key, extra.all - (with_gaps ? 0 : extra.gaps));
     }
   }
 }
@@ -216,7 +229,7 @@ std::vector<RecentGains::Name> RecentGains::names(Version after, bool with_gaps)
     }
   }
   for_each_extra(after, with_gaps, [&](const Step& step, std::uint64_t key, double extra) {
-    const Numbering& numbering = *history_->moves_after(step.version - 1s).front()->numbering;
+    const Numbering& numbering = *step.moves->numbering;
     const Name name{key, numbering.symbols[numbering.of(key)]};
     by_key.try_emplace(key, name).first->second.gain += kReturnUnit * extra;
   });

@@ -67,13 +67,6 @@ class RecentGains {
   std::vector<Name> names(Version after, bool with_gaps) const;
 
  private:
-  /// A position whose jump is undone, with its values then and at the jump.
-  struct Undone {
-    std::uint64_t key = 0;
-    Undoing undoing;
-    double value = 0;
-    double at_jump = 0;
-  };
   /// Money is in units of kReturnUnit here.
   struct Step {
     Version version;
@@ -85,7 +78,9 @@ class RecentGains {
     double unit_deviation = 0;
     /// What was added to the positions just before it.
     Positions changes;
-    std::vector<Undone> undone;
+    /// The keys of the positions that have an undoing in it, and then its moves.
+    std::vector<std::uint64_t> undone;
+    MovesPtr moves;
   };
   using Visit = absl::FunctionRef<void(const Step&, std::uint64_t key, double extra)>;
 
@@ -94,7 +89,7 @@ class RecentGains {
 
   bool has(const ReturnHistory& history, const Need& need) const;
   bool is_weighed(const ReturnHistory& history, const Need& need) const;
-  void take(const StepMoves& moves, const PositionsPtr& positions);
+  void take(const MovesPtr& moves, const PositionsPtr& positions);
   void look_up(const std::shared_ptr<const Numbering>& numbering, bool has_traded);
   std::optional<Measured> measure_by_window(Version after);
 

@@ -93,6 +93,63 @@ TEST(GainLedger, CancelsAMisprintThatOnlyTheLedgerWhichItTakesOverHasSeen) {
   EXPECT_NEAR(young.sums(*late).gain, 2000, kSlack);
 }
 
+/// The gain of a position of 1,000 at those prices, and its part in gaps. The ledger and a rule
+/// must agree. A negative price comes after a halt.
+std::pair<double, double> gain_at(const std::vector<double>& prices) {
+  const auto positions = std::make_shared<const Positions>(Positions{{symbol_key("A"), 1000}});
+  const auto account = std::make_shared<Account>(0s);
+  GainLedger ledger;
+  ledger.open(account, *positions);
+  Tape tape;
+  LastMoves moves;
+  for (std::int64_t at = 1; at < std::ssize(prices); ++at) {
+    wire::Step step;
+    step.set_version(6000 + at);
+    step.set_previous(at > 1 ? step.version() - 1 : 0);
+    *step.mutable_settings() = wire::default_settings();
+    const double from = std::abs(prices[at - 1]);
+    const double to = std::abs(prices[at]);
+    const auto size = static_cast<std::int32_t>(std::lround(2e7 * (to - from) / (to + from)));
+    (prices[at] < 0 ? step.mutable_gap_symbols() : step.mutable_unslotted_symbols())->Add("A");
+    (prices[at] < 0 ? step.mutable_gap_returns() : step.mutable_unslotted_returns())->Add(size);
+    ledger.take(step);
+    tape.absorb(step);
+    moves.take(step);
+  }
+  const Version start = to_version(6000);
+  RecentGains recent;
+  recent.follow(std::make_shared<const ReturnHistory>(tape, nullptr, moves), {start}, positions,
+                nullptr);
+  const GainLedger::Sums sums = ledger.sums(*account);
+  EXPECT_NEAR(recent.gain(start), sums.gain, kSlack);
+  EXPECT_NEAR(recent.gain_in_hours(start), sums.gain - sums.overnight, kSlack);
+  return {sums.gain, sums.overnight};
+}
+
+TEST(Misprints, LeaveNoGainOnceTheyAreCorrected) {
+  for (const std::vector<double>& prices : std::vector<std::vector<double>>{
+           {100, 1000, 100},
+           {100, 50, 10, 100},
+           {100, 50, 10, 50, 100},
+           {100, 1000, 10, 100},
+           {100, 50, 46, 43, 40, 100},
+           {100, 1000, 100, 1000, 100, 10, 100},
+           {100, -1000, 100},
+           {100, 1000, -100},
+           {100, -10, 500, 100},
+       }) {
+    const auto [gain, overnight] = gain_at(prices);
+    EXPECT_NEAR(gain, 0, 0.01) << testing::PrintToString(prices);
+    EXPECT_NEAR(overnight, 0, 0.01) << testing::PrintToString(prices);
+  }
+}
+
+TEST(Misprints, LeaveTheTrueGapOfAHalt) {
+  const auto [gain, overnight] = gain_at({100, -1150, 115});
+  EXPECT_NEAR(gain, 150, 0.01);
+  EXPECT_NEAR(overnight, 150, 0.01);
+}
+
 BookPast past_of(const Trading& trading, Version since, Version until) {
   BookPast past;
   for (const Trading::Moment& moment : trading.moments) {
@@ -147,7 +204,7 @@ std::pair<double, double> measured(const Trading& trading, std::span<const wire:
     variance += std::pow(deviation_of(gains).value_or(0) * steps[at].usual().usual_size(), 2);
     const Version version = trading.moments[at].version();
     gain += trading.gain(version - 1s, version) - trading.gain(version - 1s, version, false);
-    for (const auto& it : extras) gain += it.version == version && !it.is_gap ? it.gain : 0;
+    for (const auto& it : extras) gain += it.version == version ? it.gain - it.of_gaps : 0;
   }
   return {gain, 1e-7 * std::sqrt(variance)};
 }

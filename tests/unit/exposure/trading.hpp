@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <utility>
 #include <vector>
@@ -36,6 +38,11 @@ struct Trading {
     PositionsPtr positions;
 
     Version version() const { return to_version(step.version()); }
+
+    double value_of(std::uint64_t key) const {
+      const auto held = std::ranges::find(*positions, key, &Position::key);
+      return held != positions->end() ? held->value : 0;
+    }
 
     /// As the first of a chain.
     wire::Step named() const {
@@ -75,7 +82,7 @@ struct Trading {
       }
     }
     for (const Extra& extra : extras(after, until)) {
-      if (of_returns || extra.is_gap) sums[extra.key] += extra.gain;
+      sums[extra.key] += of_returns ? extra.gain : extra.of_gaps;
     }
     return sums;
   }
@@ -83,43 +90,80 @@ struct Trading {
   struct Extra {
     Version version;
     std::uint64_t key = 0;
-    bool is_gap = false;
     double gain = 0;
+    double of_gaps = 0;
   };
 
-  /// What the changes that undo jumps add to the plain sums of those steps.
+  /// What the changes that undo jumps add to the plain sums of those steps. Each position is cut
+  /// at every value that it has had, and each slice is followed for as long as it is held.
   std::vector<Extra> extras(Version after, Version until) const {
-    struct Jump {
-      Version version;
-      double size = 0;
-      double counted = 0;
-      double value = 0;
-    };
-    const auto ratio = [](double size) { return (2e7 + size) / (2e7 - size); };
-    std::map<std::uint64_t, Jump> jumps;
-    std::vector<Extra> all;
+    std::vector<const Moment*> range;
     for (const Moment& moment : moments) {
-      if (moment.version() <= after || moment.version() > until) continue;
-      for (const auto& [key, size] : moment.sizes) {
-        const bool is_gap = moment.gaps.contains(key);
-        const double counted = (is_gap ? moment.gaps : moment.returns).at(key);
-        const auto held = std::ranges::find(*moment.positions, key, &Position::key);
-        double value = held != moment.positions->end() ? held->value : 0;
-        Jump& jump = jumps[key];
-        const double both = ratio(jump.size) * ratio(size);
-        const double left = 2e7 * (both - 1) / (both + 1);
-        if (moment.version() - jump.version <= undoing_time &&
-            std::abs(left) <= std::min(1e6, std::abs(jump.size) / 2)) {
-          const double least = std::abs(value) < std::abs(jump.value) ? value : jump.value;
-          const double kept = value * jump.value > 0 ? least : 0;
-          const double extra = std::round(left) - std::exchange(jump, {}).counted - counted;
-          all.push_back({moment.version(), key, is_gap, kept * extra / 1e7});
-          value -= kept;
+      if (moment.version() > after && moment.version() <= until) range.push_back(&moment);
+    }
+    std::vector<Extra> all;
+    for (const std::string& name : names) {
+      const std::uint64_t key = symbol_key(name);
+      std::set<double> levels{0};
+      for (const Moment* moment : range) levels.insert(moment->value_of(key));
+      for (auto high = std::next(levels.begin()); high != levels.end(); ++high) {
+        const double low = *std::prev(high);
+        const double value = low < 0 ? low - *high : *high - low;
+        std::vector<Jump> jumps;
+        for (const Moment* moment : range) {
+          const double held = moment->value_of(key);
+          if (low < 0 ? held > low : held < *high) {
+            jumps.clear();
+          } else if (const auto extra = follow(jumps, *moment, key)) {
+            all.push_back(
+                {moment->version(), key, value * extra->gain / 1e7, value * extra->of_gaps / 1e7});
+          }
         }
-        if (std::abs(size) > 1'000'000) jump = {moment.version(), 1.0 * size, counted, value};
       }
     }
     return all;
+  }
+
+  /// The ratio of the price to that before a jump, and what has been counted since.
+  struct Jump {
+    Version version;
+    double ratio = 1;
+    double gain = 0;
+    double of_gaps = 0;
+    bool has_gap = false;
+  };
+
+  std::optional<Extra> follow(std::vector<Jump>& jumps, const Moment& moment,
+                              std::uint64_t key) const {
+    if (!moment.sizes.contains(key)) return {};
+    const double size = moment.sizes.at(key);
+    const bool is_gap = moment.gaps.contains(key);
+    const double counted = (is_gap ? moment.gaps : moment.returns).at(key);
+    const auto as_return = [](double ratio) { return 2e7 * (ratio - 1) / (ratio + 1); };
+    std::erase_if(jumps,
+                  [&](const Jump& it) { return moment.version() - it.version > undoing_time; });
+    if (std::abs(size) > 1e6) jumps.push_back({moment.version()});
+    std::optional<Extra> extra;
+    for (Jump& jump : jumps) {
+      const double away = std::abs(as_return(jump.ratio));
+      jump.ratio *= (2e7 + size) / (2e7 - size);
+      jump.gain += counted;
+      jump.of_gaps += is_gap ? counted : 0;
+      jump.has_gap |= is_gap;
+      double left = as_return(jump.ratio);
+      if (extra || away <= 5e5 || std::abs(left) > std::max(std::min(1e6, away / 2), away / 4)) {
+        continue;
+      }
+      left = std::round(left);
+      if (std::abs(left) > 1e6) left = std::round(2e7 * left / (2e7 - left));
+      extra = {.gain = left - jump.gain, .of_gaps = (jump.has_gap ? left : 0) - jump.of_gaps};
+    }
+    for (Jump& jump : jumps) {
+      jump.gain += extra.value_or(Extra{}).gain;
+      jump.of_gaps += extra.value_or(Extra{}).of_gaps;
+    }
+    if (jumps.size() > 32) jumps.erase(jumps.begin());
+    return extra;
   }
 
   double gain(Version after, Version until, bool of_returns = true) const {
