@@ -16,15 +16,20 @@
 #include "cli/positions_file.hpp"
 #include "cli/saved_text.hpp"
 #include "comove/step.pb.h"
+#include "events/detector.hpp"
 #include "risk/delivery/alert_json.hpp"
 #include "risk/json.hpp"
 #include "screen/json.hpp"
 #include "view/digest.hpp"
+#include "wire/members.hpp"
 
 namespace comove::cli {
 namespace {
 
 constexpr int kMostNamed = 5;
+/// So many groups are remembered, and so many listings of each.
+constexpr std::size_t kMostGroups = 1024;
+constexpr std::size_t kMostListings = 2 * events::kEventLookbackSteps;
 
 using NamedBooks = std::map<std::string, PositionValues>;
 
@@ -140,6 +145,32 @@ void RuleTrial::take(const Tape& tape) {
   histories_.push_back(std::make_shared<risk::ReturnHistory>(tape, last, moves_));
 }
 
+void RuleTrial::remember_groups(const wire::Result& result) {
+  const Version version = to_version(result.version());
+  for (const wire::Group& group : result.groups()) {
+    if (!group.has_trend()) continue;
+    auto& [from, last] = listings_[group.id()];
+    last = version;
+    if (!from.empty() &&
+        std::ranges::equal(wire::members_of(from.rbegin()->second), wire::members_of(group))) {
+      continue;
+    }
+    (from[version] = group).clear_trend();
+    if (from.size() > kMostListings) from.erase(from.begin());
+  }
+  while (listings_.size() > kMostGroups) {
+    listings_.erase(
+        std::ranges::min_element(listings_, {}, [](const auto& it) { return it.second.last; }));
+  }
+}
+
+const wire::Group* RuleTrial::group_of(const events::Event& event) const {
+  const auto found = listings_.find(event.group.id);
+  if (found == listings_.end()) return nullptr;
+  const auto later = found->second.from.upper_bound(event.listed_at);
+  return later != found->second.from.begin() ? &std::prev(later)->second : nullptr;
+}
+
 std::string RuleTrial::check(const wire::Result& result, std::span<const events::Event> events,
                              bool json) {
   std::erase_if(histories_,
@@ -149,6 +180,8 @@ std::string RuleTrial::check(const wire::Result& result, std::span<const events:
     if (history) throw Error("the rule has more steps than the window; give a longer --window");
     throw Error("this window is too short for moves; lengthen it, or shorten the horizon");
   }
+  if (rule_.when() == wire::Rule::EVENT) remember_groups(result);
+  checker_.find_groups_by(std::bind_front(&RuleTrial::group_of, this));
   checker_.move_to(result, events, history);
   std::string lines;
   for (auto& [rule, book, state] : subjects_) {

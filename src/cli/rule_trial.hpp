@@ -33,6 +33,16 @@ class RuleTrial {
     wire::RuleState state;
   };
 
+  /// A firm group as it was listed from each version on, and the last version that listed it.
+  struct Listings {
+    std::map<Version, wire::Group> from;
+    Version last;
+  };
+
+  /// Events tell of earlier listings, and there is no log to read those from.
+  void remember_groups(const wire::Result& result);
+  const wire::Group* group_of(const events::Event& event) const;
+
   wire::Rule rule_;
   std::vector<std::uint64_t> watched_;
   std::vector<Subject> subjects_;
@@ -45,6 +55,8 @@ class RuleTrial {
   risk::LastMoves moves_;
   std::deque<risk::HistoryPtr> histories_;
   risk::RuleChecker checker_;
+  /// By the id of their group.
+  std::map<std::uint64_t, Listings> listings_;
 };
 
 }  // namespace comove::cli

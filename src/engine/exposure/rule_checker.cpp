@@ -16,13 +16,12 @@
 namespace comove::risk {
 namespace {
 
-constexpr int kMostWatchedGroups = 32;
+/// A state remembers this many, or twice as many as are listed.
+constexpr int kLeastWatchedGroups = 32;
 /// An alert on a loss names so many instruments.
 constexpr std::size_t kMostBlamed = 10;
 /// Less than this is rounding.
 constexpr double kLeastMoney = 0.005;
-/// An event comes at most this many results after the listing that it tells of.
-constexpr std::size_t kListingsKept = 2 * events::kEventLookbackSteps;
 
 bool watches(const wire::Rule& rule) {
   return !is_about_book(rule) && (!rule.symbols().empty() || !rule.book().empty());
@@ -98,6 +97,7 @@ void RuleChecker::move_to(const wire::Result& result, std::span<const events::Ev
   names_.assign(result.groups_size(), {});
   members_.assign(result.groups_size(), {});
   held_groups_.clear();
+  listings_.clear();
   former_books_ = std::exchange(books_, {});
 }
 
@@ -147,8 +147,8 @@ Verdict RuleChecker::check(const wire::Rule& rule, std::span<const std::uint64_t
   if (rule.when() == wire::Rule::PNL && book.positions) return check_gain(rule, book, state);
   if (const std::optional<Reason> reason = obstacle_to(rule)) return Verdict::not_checked(*reason);
   if (is_about_book(rule) && !book.positions) return Verdict::checked({});
+  if (rule.when() == wire::Rule::EVENT) return check_events(rule, watched, book.positions, state);
   const std::vector<bool> groups = concerned(rule, watched, book.positions);
-  if (rule.when() == wire::Rule::EVENT) return Verdict::checked(check_events(rule, groups, state));
   if (rule.when() == wire::Rule::CROWD) return check_crowds(rule, groups, state);
   return check_limit(rule, groups, book.positions, state);
 }
@@ -362,59 +362,73 @@ void RuleChecker::blame(std::vector<RecentGains::Name> names, wire::Alert& alert
   alert.set_group_gain(*worst);
 }
 
-void RuleChecker::remember_members() {
-  if (std::exchange(listed_until_, version_) == version_) return;
-  for (const wire::Group& group : result_->groups()) {
-    if (!group.has_trend()) continue;
-    Listings& listings = listings_[group.id()];
-    listings.last = version_;
-    std::string members = joined(group, most_members_);
-    if (!listings.members.empty() && listings.members.rbegin()->second == members) continue;
-    listings.members[version_] = std::move(members);
-    if (listings.members.size() > kListingsKept) listings.members.erase(listings.members.begin());
+const RuleChecker::Listing* RuleChecker::listing_of(std::size_t event) {
+  const auto [place, is_new] = listings_.try_emplace(event);
+  std::optional<Listing>& listing = place->second;
+  if (!is_new) return listing ? &*listing : nullptr;
+  const wire::Group* group = nullptr;
+  if (events_[event].listed_at == version_) {
+    const auto own =
+        std::ranges::find(result_->groups(), events_[event].group.id, &wire::Group::id);
+    if (own != result_->groups().end()) group = &*own;
+  } else if (find_group_) {
+    group = find_group_(events_[event]);
   }
-  if (listings_.size() <= kListingsKept) return;
-  std::vector<Version> lasts;
-  lasts.reserve(listings_.size());
-  for (const auto& [id, listings] : listings_) lasts.push_back(listings.last);
-  std::ranges::nth_element(lasts, lasts.begin() + kListingsKept / 4);
-  std::erase_if(listings_,
-                [&](const auto& it) { return it.second.last < lasts[kListingsKept / 4]; });
+  if (group == nullptr) return nullptr;
+  listing = {joined(*group, most_members_)};
+  for (const std::string_view name : wire::members_of(*group)) {
+    listing->keys.push_back(symbol_key(name));
+  }
+  std::ranges::sort(listing->keys);
+  return &*listing;
 }
 
-RuleChecker::Alerts RuleChecker::check_events(const wire::Rule& rule,
-                                              const std::vector<bool>& concerned,
-                                              wire::RuleState& state) {
-  remember_members();
+Verdict RuleChecker::check_events(const wire::Rule& rule, std::span<const std::uint64_t> watched,
+                                  const PositionsPtr& book, wire::RuleState& state) {
+  const std::vector<bool> groups = concerned(rule, watched, book);
+  // A group may have lost the watched name before the listing that its break-up tells of.
   auto& remembered = *state.mutable_watched();
+  const int most = std::max(kLeastWatchedGroups, 2 * result_->groups_size());
   std::set<std::uint64_t> listed;
   for (int rank = 0; rank < result_->groups_size() && watches(rule); ++rank) {
     const wire::Group& group = result_->groups(rank);
-    if (!concerned[rank]) continue;
+    if (!groups[rank]) continue;
     listed.insert(group.id());
     if (!group.has_trend() || std::ranges::count(remembered, group.id()) > 0) continue;
-    if (remembered.size() == kMostWatchedGroups) remembered.erase(remembered.begin());
+    if (remembered.size() >= most) remembered.erase(remembered.begin());
     remembered.Add(group.id());
   }
-  std::vector<wire::Alert> alerts;
-  for (const events::Event& event : events_) {
+  const auto has_watched = [&](const Listing& listing) {
+    const auto has = [&](std::uint64_t key) {
+      return std::ranges::binary_search(listing.keys, key);
+    };
+    return std::ranges::any_of(watched, has) ||
+           (book && std::ranges::any_of(*book, has, &Position::key));
+  };
+  Alerts alerts;
+  bool is_sure = true;
+  for (std::size_t at = 0; at < events_.size(); ++at) {
+    const events::Event& event = events_[at];
     const wire::Alert::Kind kind = kind_of(event);
-    const bool is_watched = kind == wire::Alert::BROKE_UP
-                                ? std::ranges::count(remembered, event.group.id) > 0
-                                : listed.contains(event.group.id);
-    if (std::ranges::count(rule.events(), kind) == 0 || (watches(rule) && !is_watched)) continue;
+    if (std::ranges::count(rule.events(), kind) == 0) continue;
+    const Listing* listing = listing_of(at);
+    if (watches(rule) && kind != wire::Alert::BROKE_UP && !listed.contains(event.group.id))
+      continue;
+    if (watches(rule) && kind == wire::Alert::BROKE_UP &&
+        std::ranges::count(remembered, event.group.id) == 0) {
+      is_sure &= listing != nullptr;
+      if (listing == nullptr || !has_watched(*listing)) continue;
+    }
     wire::Alert& alert = alerts.emplace_back(alert_of(rule, kind, event.version));
     alert.set_group(event.group.id);
     alert.set_size(event.group.size);
     if (const auto& members = event.group.members) {
       alert.mutable_sample()->Add(members->sample.begin(), members->sample.end());
     }
-    const auto listings = listings_.find(event.group.id);
-    if (listings == listings_.end()) continue;
-    const auto later = listings->second.members.upper_bound(event.listed_at);
-    if (later != listings->second.members.begin()) alert.set_members(std::prev(later)->second);
+    if (listing != nullptr) alert.set_members(listing->names);
   }
-  return alerts;
+  return is_sure ? Verdict::checked(std::move(alerts))
+                 : Verdict::not_checked(reasons::kSkipped, std::move(alerts));
 }
 
 }  // namespace comove::risk

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <span>
 #include <string>
@@ -51,6 +52,10 @@ class RuleChecker {
   /// An alert names at most so many of its group's members.
   explicit RuleChecker(std::size_t most_members = SIZE_MAX) : most_members_(most_members) {}
 
+  /// Gives an event's group as an earlier result listed it, or null if that is not known.
+  using GroupFinder = std::function<const wire::Group*(const events::Event&)>;
+  void find_groups_by(GroupFinder finder) { find_group_ = std::move(finder); }
+
   /// As GroupRisks::move_to(). The events are borrowed too.
   void move_to(const wire::Result& result, std::span<const events::Event> events,
                HistoryPtr history, GroupRisks::Factors factors = nullptr);
@@ -94,9 +99,15 @@ class RuleChecker {
                        wire::RuleState& state);
   Verdict check_gain(const wire::Rule& rule, const CheckedBook& book, wire::RuleState& state);
   void blame(std::vector<RecentGains::Name> names, wire::Alert& alert);
-  Alerts check_events(const wire::Rule& rule, const std::vector<bool>& concerned,
-                      wire::RuleState& state);
-  void remember_members();
+  /// What is known of the members of an event's group.
+  struct Listing {
+    std::string names;
+    std::vector<std::uint64_t> keys;
+  };
+  /// Null if nothing is.
+  const Listing* listing_of(std::size_t event);
+  Verdict check_events(const wire::Rule& rule, std::span<const std::uint64_t> watched,
+                       const PositionsPtr& book, wire::RuleState& state);
 
   std::size_t most_members_;
   std::size_t state_bytes_ = SIZE_MAX;
@@ -116,13 +127,9 @@ class RuleChecker {
   std::map<std::string, GainSeries> former_books_;
   /// By the id of their book.
   absl::node_hash_map<std::string, RecentGains> gains_;
-  /// For events, which may tell of an earlier listing: a group's members from each version on.
-  struct Listings {
-    std::map<Version, std::string> members;
-    Version last;
-  };
-  std::map<std::uint64_t, Listings> listings_;
-  Version listed_until_;
+  GroupFinder find_group_;
+  /// By the place of their event, once they are needed.
+  std::map<std::size_t, std::optional<Listing>> listings_;
 };
 
 }  // namespace comove::risk

@@ -82,6 +82,7 @@ bool Evaluation::advance(Version sealed, UnixNanos now, Duration slice) {
       // A new definition may answer a version that was sealed before it.
       if (arrival->result.definition() > sources_.catalog.revision()) break;
       if (version > sealed || (can_wait && lacks_history(rules, version))) break;
+      if (lacks_listings(rules, *arrival)) break;
       const Turn turn = check_all(view, rules, *arrival, can_wait, pause_at);
       if (turn == Turn::kWaiting) break;
       if (turn == Turn::kPaused || env_.now() >= pause_at) {
@@ -102,6 +103,22 @@ bool Evaluation::lacks_history(const Rules::OfView& rules, Version version) cons
     return version > rule.after &&
            (has_returns ? rule.terms.in_deviations() : needs_history(rule.terms));
   });
+}
+
+bool Evaluation::lacks_listings(const Rules::OfView& rules, const LiveMarket::Arrival& arrival) {
+  const wire::Result& result = arrival.result;
+  const Version version = to_version(result.version());
+  if (!arrival.events || arrival.events->empty() || is_backfill(result)) return false;
+  const auto needs_them = [&](const Rule& rule) {
+    return rule.terms.when() == wire::Rule::EVENT && version > rule.after;
+  };
+  if (std::ranges::none_of(rules | std::views::values, needs_them)) return false;
+  bool has_all = true;
+  for (const events::Event& event : *arrival.events) {
+    if (event.listed_at != version)
+      has_all &= sources_.market.listings().fetch(result.view(), event);
+  }
+  return !has_all;
 }
 
 /// Having fallen behind is no reason to call a book unreadable, but one that was so the last time
@@ -135,6 +152,9 @@ void Evaluation::begin(View& view, const LiveMarket::Arrival& arrival) {
   const std::tuple own{version, arrival.at, history};
   const auto former = std::exchange(view.begun, own);
   if (former == own) return;
+  view.checker.find_groups_by([this, id = result.view()](const events::Event& event) {
+    return sources_.market.listings().find(id, event);
+  });
   view.checker.move_to(result, arrival.events ? *arrival.events : std::span<const events::Event>{},
                        history, arrival.factors);
   // No rule has a version twice, although its history may change meanwhile.

@@ -166,6 +166,9 @@ class Evaluation {
   };
 
   // What is checked when.
+  static bool is_backfill(const wire::Result& result) {
+    return to_time(result.sealed_at_ns()) > to_version(result.version()) + kBackfillAge;
+  }
   bool is_own(const Rule& rule) const { return !is_own_ || is_own_(rule.terms.owner()); }
   View& view_of(const std::string& id);
   Subject subject_of(View& view, const Rules::OfView::value_type& rule) const;
@@ -173,6 +176,7 @@ class Evaluation {
   const LiveMarket::Arrival* next_of(const std::string& id, const View& view) const;
   bool is_silent(const std::string& id, const View& view) const;
   bool lacks_history(const Rules::OfView& rules, Version version) const;
+  bool lacks_listings(const Rules::OfView& rules, const LiveMarket::Arrival& arrival);
   bool may_wait_late(const Subject& subject, Version version);
   void ask_for_books(View& view, const Rules::OfView& rules, Version version);
   void begin(View& view, const LiveMarket::Arrival& arrival);

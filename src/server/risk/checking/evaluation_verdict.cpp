@@ -96,9 +96,7 @@ std::optional<Verdict> Evaluation::judge(const Subject& subject, const Rights& r
   const UnixNanos restored_at = restore != nullptr ? to_time(restore->written_ns()) : UnixNanos{};
   if (version <= restored_at) return Verdict::not_checked(reasons::kRestored);
   if (arrival.result.no_quotes()) return Verdict::not_checked(reasons::kNoQuotes);
-  if (to_time(arrival.result.sealed_at_ns()) > version + kBackfillAge) {
-    return Verdict::not_checked(reasons::kBackfill);
-  }
+  if (is_backfill(arrival.result)) return Verdict::not_checked(reasons::kBackfill);
   if ((needs_history(terms) && !std::get<HistoryPtr>(view.begun)) ||
       (terms.when() == wire::Rule::EVENT && !arrival.events)) {
     return Verdict::not_checked(reasons::kSkipped);

@@ -22,7 +22,8 @@ LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name
              {.on_result = [this](const wire::Result& result) { take(result); },
               .on_rewind = [this] { rewind_lists(); },
               .judges_age = false},
-             kRecentListResults) {}
+             kRecentListResults),
+      listings_(env, lists_.archive(), [this] { handlers_.on_news(); }) {}
 
 LogFollower::Handlers LiveMarket::log_handlers() {
   LogFollower::Handlers handlers{
@@ -46,6 +47,7 @@ LogFollower::Handlers LiveMarket::log_handlers() {
 }
 
 void LiveMarket::rewind_lists() {
+  listings_.forget();
   for (auto& [id, view] : views_) {
     if (view.is_list) view = {.is_list = true};
   }
@@ -129,6 +131,7 @@ void LiveMarket::rewind() {
   usual_.forget();
   histories_.clear();
   newest_result_ = {};
+  listings_.forget();
   for (auto& [id, view] : views_) view = {.is_list = view.is_list};
   lists_.start_afresh();
   handlers_.on_rewind();

@@ -14,6 +14,7 @@
 #include "client/usual_keeper.hpp"
 #include "events/recent.hpp"
 #include "exposure/exposure.hpp"
+#include "risk/checking/listings.hpp"
 #include "risk/checking/rules.hpp"
 #include "view/tape.hpp"
 
@@ -58,6 +59,8 @@ class LiveMarket {
   /// The market days before the present one.
   UsualKeeper& usual() { return usual_; }
 
+  Listings& listings() { return listings_; }
+
   /// Follows these list views, and no others.
   void follow(const std::set<std::string>& lists);
 
@@ -91,6 +94,7 @@ class LiveMarket {
   std::map<std::string, View> views_;
   LogFollower log_;
   ListFollower lists_;
+  Listings listings_;
 };
 
 }  // namespace comove::risk
