@@ -1,6 +1,8 @@
 """A rule is checked, or its owner is told: with new names, at long steps, in a closed market."""
 
 import json
+import os
+import signal
 import time
 
 import numpy as np
@@ -81,13 +83,41 @@ def test_a_market_in_which_only_a_future_goes_on_is_told_unless_it_usually_close
         wait_for(lambda: (result := cluster.latest()) and not result["late"])
         rule = {"when": "move", "above": 100, "symbols": names_of(1)}
         assert ask(cluster, "PUT", "/v1/rules/jump", rule)[0] == 201
+        assert ask(cluster, "PUT", "/v1/books/stocks", {"positions": {"S001": 1}})[0] == 201
+        assert ask(cluster, "PUT", "/v1/rules/losing", {"when": "pnl", "above": 1e6})[0] == 201
+        wait_for(lambda: [it.get("fault") for it in get(cluster, "/v1/rules")["rules"]]
+                 == ["market closed"] * 2)
         page = wait_for(lambda: (it := get(cluster, "/v1/inbox")) and (
             it["alerts"] or "closed_until" in it) and it)
-        assert get(cluster, "/v1/rules/jump")["fault"] == "market closed"
         if is_usual:
             assert page["alerts"] == []
             assert page["closed_until"] - time.time() == pytest.approx(DAY, abs=600)
             wait_for(lambda: cluster.run("status", check=False).returncode == 0)
         else:
             assert [it["reason"] for it in page["alerts"]] == ["market closed"]
-            wait_for(lambda: "1 (market closed)" in cluster.run("status", check=False).stdout)
+            wait_for(lambda: "2 (market closed)" in cluster.run("status", check=False).stdout)
+
+
+def test_a_publisher_that_has_just_started_does_not_go_by_the_window(tmp_path):
+    opens = int(time.time()) - 100
+    returns = [noise(600, 12, seed=ago) for ago in (2, 1, 0)]
+    returns[-1][100::7, 0] -= 200
+    days = [prices_of(own).set_axis(opens - (2 - day) * DAY + np.arange(600))
+            for day, own in enumerate(returns)]
+    quotes = write_quotes(tmp_path / "days.csv", pd.concat(days))
+    flags = "--searchers", 1, "--window", 60, "--min-moves", 5
+    with LocalCluster(tmp_path / "cluster", *flags) as cluster:
+        wait_for(lambda: cluster.get("/v1/cluster")[0] == 200)
+        cluster.spawn("feed", quotes, "--live-from", opens + 100)
+        wait_for(lambda: (result := cluster.latest()) and not result["late"])
+        publishers = [node["pid"] for node in cluster.nodes("publisher")]
+        assert ask(cluster, "PUT", "/v1/books/alpha", {"positions": {"S000": 1e6}})[0] == 201
+        rule = {"when": "pnl", "deviations": 0.1, "steps": 7}
+        assert ask(cluster, "PUT", "/v1/rules/losing", rule)[0] == 201
+        for pid in publishers:
+            os.kill(pid, signal.SIGKILL)
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        wait_for(cluster.latest)
+        alerts = wait_for(lambda: [it for it in get(cluster, "/v1/alerts")["alerts"]
+                                   if it["kind"] == "pnl"])
+        assert alerts[0]["usual_days"] == 2

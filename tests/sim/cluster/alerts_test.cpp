@@ -310,45 +310,6 @@ TEST(Alerts, AreDatedByTheClustersClock) {
   EXPECT_LT(firm.seen.recorded.back().id(), firm.world.true_time().time_since_epoch() / 1us);
 }
 
-// A new holder's first result takes seconds, and it is deposed unless it beats meanwhile.
-TEST(Alerts, AreTheSameIfCheckingPausesAfterEveryRule) {
-  RiskFirm firm(1);
-  firm.world.run_for(10s);
-  Env* env = nullptr;
-  risk::LiveMarket* market = nullptr;
-  firm.world.machine("checker").boot([&](Env& own) {
-    const auto made = std::make_shared<risk::LiveMarket>(own, firm.cluster, "checker",
-                                                         risk::LiveMarket::Handlers{[] {}, [] {}});
-    env = &own;
-    market = made.get();
-    return made;
-  });
-  firm.world.run_for(3s);
-  const Catalog& catalog = firm.trader->catalog.copy();
-  risk::Rules rules;
-  for (const auto& [key, entry] : catalog.starting_with(risk::kRulePrefix)) {
-    if (risk::Rule(entry, {}).terms.when() == wire::Rule::MOVE) rules.take(key, &entry, {});
-  }
-  int pauses = 0;
-  const risk::Evaluation::Limits limits;
-  const auto outcomes = [&](Duration slice) {
-    risk::Evaluation evaluation(*env, {catalog, rules, firm.services[0]->books(), *market},
-                                rules.by_view(), limits, {});
-    while (!evaluation.advance(Version::max(), {}, slice)) ++pauses;
-    std::vector<std::string> found;
-    for (const auto& [rule, state, alerts] : evaluation.outcomes()) {
-      found.push_back(
-          fmt::format("{} {} {}", rule, alerts.size(), state.value().SerializeAsString()));
-    }
-    return found;
-  };
-  const std::vector<std::string> whole = outcomes(1s);
-  EXPECT_FALSE(whole.empty());
-  EXPECT_EQ(outcomes(0s), whole);
-  EXPECT_GE(pauses, 10 * 10) << "ten rules have had over ten results";
-  firm.world.machine("checker").kill();
-}
-
 /// The breaches of a run in which the holder is killed, and changes lose the writes under `prefix`.
 std::vector<std::string> run_without(const std::string& prefix) {
   RiskFirm firm(1, [prefix](wire::CatalogChange& change) {

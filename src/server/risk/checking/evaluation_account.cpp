@@ -33,9 +33,13 @@ void Evaluation::account_for(const Subject& subject, Version version, Verdict ve
   std::optional<Reason>& reason = verdict.not_checked_because;
   Verdict::Alerts& alerts = verdict.alerts;
   Version from = version;
+  // A rule that is checked against prices that stand still may be blind too: their line may be
+  // dead.
+  const bool was_closed = view.closed_from && state.reason() == reasons::kMarketClosed.text;
+  if (!reason && (!view.is_lull || was_closed)) reason = reasons::kMarketClosed;
   if (reason == reasons::kMarketClosed) {
     from = view.closed_from.value_or(version);
-    if (view.is_lull && state.reason() != reason->text) reason.reset();
+    if (view.is_lull && !was_closed) reason.reset();
   }
   if (reason) {
     interrupt(subject, *reason, from, alerts);
@@ -50,7 +54,7 @@ void Evaluation::account_for(const Subject& subject, Version version, Verdict ve
   const std::size_t recorded = state.begun() == count(version) ? state.begun_alerts() : 0;
   state.clear_begun();
   state.clear_begun_alerts();
-  if (state.SerializeAsString() == before && (alerts.empty() || reason)) {
+  if (state.SerializeAsString() == before && (alerts.empty() || is_part(id))) {
     if (!alerts.empty()) add({id, std::nullopt, std::move(alerts)});
     return;
   }
@@ -115,6 +119,7 @@ void Evaluation::drop_outcomes(std::size_t count) {
 }
 
 void Evaluation::count_stopped(std::map<std::string_view, std::size_t>& by_reason) const {
+  std::map<std::string_view, bool> excused;
   for (const auto& [id, view] : views_) {
     const auto rules = rules_.find(id);
     for (const auto& [name, memory] : view.memories) {
@@ -124,9 +129,9 @@ void Evaluation::count_stopped(std::map<std::string_view, std::size_t>& by_reaso
       const auto rule = rules->second.find(name);
       if (rule == rules->second.end()) continue;
       const std::string& owner = rule->second.terms.owner();
-      if (!reasons::may_be_close(reason) || !is_excused(owner, sources_.catalog)) {
-        ++by_reason[reason];
-      }
+      const auto [known, is_new] = excused.try_emplace(owner);
+      if (is_new) known->second = is_excused(owner, sources_.catalog);
+      if (!reasons::may_be_close(reason) || !known->second) ++by_reason[reason];
     }
   }
 }

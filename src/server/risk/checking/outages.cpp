@@ -12,6 +12,8 @@ namespace {
 constexpr std::string_view kNotOpened = "not opened";
 /// Rules have resumed this many steps after a market opens.
 constexpr int kStepsToResume = 8;
+/// Each look for the owners of shards that lag goes over all rules.
+constexpr Duration kLagPeriod = 1s;
 /// An entry names no more views than this, and then stands for any.
 constexpr int kMostViews = 8;
 const std::string kAnyView = "*";
@@ -148,9 +150,11 @@ void Outages::fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft
   alerts = std::move(others);
 }
 
-void Outages::note_lags(UnixNanos now, std::size_t most, Draft& draft) const {
+void Outages::note_lags(UnixNanos now, std::size_t most, Draft& draft) {
   const ShardSet lagging = progress_.lagging();
-  if (lagging.none()) return;
+  // One change may be drawn up several times.
+  if (lagging.none() || (now != lags_noted_at_ && now < lags_noted_at_ + kLagPeriod)) return;
+  lags_noted_at_ = {};
   for (const auto& [owner, own] : rules_.by_owner()) {
     if (draft.size() >= most) return;
     if (value_in<wire::Outage>(catalog_.find(kOutagePrefix + owner)).told_ns() != 0) continue;
@@ -164,6 +168,7 @@ void Outages::note_lags(UnixNanos now, std::size_t most, Draft& draft) const {
       break;
     }
   }
+  lags_noted_at_ = now;
 }
 
 bool Outages::has_witness(const std::string& owner, std::int64_t from) {

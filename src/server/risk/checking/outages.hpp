@@ -65,7 +65,7 @@ class Outages {
   wire::Outage& entry_of(const std::string& owner, Draft& draft) const;
   const std::set<std::string>& rules_of(const std::string& owner) const;
   /// Notes an interruption for the owners of rules in shards that lag, up to `most` in the draft.
-  void note_lags(UnixNanos now, std::size_t most, Draft& draft) const;
+  void note_lags(UnixNanos now, std::size_t most, Draft& draft);
   /// Whether the state of one of the owner's rules tells of an outage from that version or later.
   bool has_witness(const std::string& owner, std::int64_t from);
   /// Whether each of the owner's rules is known to be checked again, or stopped for another reason.
@@ -80,6 +80,7 @@ class Outages {
   const Progress& progress_;
   Closes ends_of_quotes_;
   Closes ends_of_trading_;
+  UnixNanos lags_noted_at_;
   /// By owner, the rule that has_witness() has last found.
   std::map<std::string, std::string> witnesses_;
   /// By owner: when the market was first seen to go on after what looked like its close.
