@@ -121,6 +121,37 @@ TEST(ALag, OfAHolderThatBeatsAndRecordsNothingIsToldOnce) {
   EXPECT_THAT(firm.audit(), IsEmpty());
 }
 
+TEST(ALag, OfAnOwnerWhoIsCheckedApartIsNotToldToTheOthers) {
+  TwoOwners firm(1);
+  part_sender_from_alpha(firm);
+  const std::string key = risk::kShardPrefix + std::to_string(risk::shard_of("alpha"));
+  firm.stop_services();
+  auto lease = risk::value_in<wire::RuleShard>(firm.catalog().find(key));
+  lease.add_costly("bob");
+  lease.set_others_through(lease.through());
+  firm.write(key, &lease);
+  firm.world.network().inspector = [&](auto&, auto&, wire::Message& message) {
+    wire::CatalogMessage inner;
+    if (!inner.ParseFromString(message.catalog()) || !inner.has_change()) return true;
+    for (wire::CatalogEntry& entry : *inner.mutable_change()->mutable_writes()) {
+      if (entry.key() != key) continue;
+      auto stuck = risk::value_in<wire::RuleShard>(&entry);
+      stuck.set_through(lease.through());
+      entry.set_value(stuck.SerializeAsString());
+    }
+    message.set_catalog(inner.SerializeAsString());
+    return true;
+  };
+  firm.restart_services();
+  firm.world.run_for(risk::Progress::kMostLag + 5s);
+  EXPECT_THAT(firm.notices("bob"), ElementsAre("behind"));
+  EXPECT_THAT(firm.notices("ann"), IsEmpty());
+  firm.world.network().inspector = nullptr;
+  firm.holder(risk::shard_of("alpha")).kill();
+  firm.world.run_for(5s);
+  EXPECT_THAT(firm.audit(), IsEmpty()) << "each lane goes on from its own version";
+}
+
 TEST(ALagSabotage, OneThatIsNotToldIsCaught) {
   const auto breaches = [](const RiskFirm::Spoiler& spoil) {
     TwoOwners firm(1, spoil);

@@ -18,6 +18,8 @@ constexpr Duration kSlice = 2ms;
 constexpr Duration kGatherTime = 1ms;
 /// By then a shard's list views have sent their recent results.
 constexpr Duration kWarmTime = 1s;
+/// Of a shard's owners. Its lease names them.
+constexpr int kMostCostly = 16;
 /// Rules share the first for their states, and parts the second. Each may have the third at least.
 constexpr std::size_t kRulesBytes = 64 << 20;
 constexpr std::size_t kPartsBytes = 16 << 20;
@@ -119,7 +121,7 @@ void Alerter::review() {
   if (std::ranges::none_of(shards_, &Shard::is_held)) return;
   set_limits();
   for (Shard& shard : shards_) {
-    if (!shard.is_held() || shard.newly_costly) continue;
+    if (!shard.is_held() || shard.lease.costly_size() >= kMostCostly) continue;
     shard.newly_costly = shard.lanes.front().evaluation.costly_owner();
   }
   if (env_.now() >= swept_at_ + kSweepPeriod) find_orphans();
@@ -135,13 +137,15 @@ void Alerter::set_limits() {
 void Alerter::start_lanes(std::size_t at) {
   Shard& shard = shards_.at(at);
   shard.lanes.clear();
-  const auto add = [&](Evaluation::OwnerFilter is_own) {
-    shard.lanes.push_back({{env_, sources_, rules_.of(at), limits_,
-                            to_version(shard.lease.through()), std::move(is_own)}});
-  };
-  if (shard.costly.empty()) return add({});
-  add([&shard](const std::string& owner) { return !shard.costly.contains(owner); });
-  add([&shard](const std::string& owner) { return shard.costly.contains(owner); });
+  const std::set<std::string> costly(shard.lease.costly().begin(), shard.lease.costly().end());
+  for (std::size_t lane = 0; lane < (costly.empty() ? 1 : kLanes); ++lane) {
+    Evaluation::OwnerFilter is_own;
+    if (!costly.empty()) {
+      is_own = [=](const std::string& owner) { return costly.contains(owner) == (lane > 0); };
+    }
+    shard.lanes.push_back(
+        {{env_, sources_, rules_.of(at), limits_, through_in(shard.lease, lane), is_own}});
+  }
 }
 
 void Alerter::find_orphans() {
@@ -185,16 +189,9 @@ void Alerter::read_leases() {
     Shard& shard = shards_.at(at);
     const wire::CatalogEntry* entry = sources_.catalog.find(kShardPrefix + std::to_string(at));
     const std::uint64_t revision = entry != nullptr ? entry->revision() : 0;
-    if (shard.is_committing) continue;
-    if (std::exchange(shard.revision, revision) != revision) {
-      shard.lease = value_in<wire::RuleShard>(entry);
-      shard.lanes.clear();
-      shard.costly.clear();
-    }
-    if (const auto owner = std::exchange(shard.newly_costly, {}); owner && shard.is_held()) {
-      shard.costly.insert(*owner);
-      start_lanes(at);
-    }
+    if (shard.is_committing || std::exchange(shard.revision, revision) == revision) continue;
+    shard.lease = value_in<wire::RuleShard>(entry);
+    shard.lanes.clear();
   }
 }
 
@@ -261,12 +258,12 @@ std::size_t Alerter::checked_rules() const {
 
 std::map<std::string_view, std::size_t> Alerter::stopped_rules() const {
   std::map<std::string_view, std::size_t> by_reason;
-  ShardSet lagging = progress_.lagging();
+  LaneSet lagging = progress_.lagging();
   for (std::size_t at = 0; at < kShards; ++at) {
     const Shard& shard = shards_.at(at);
     for (const Lane& lane : shard.lanes) lane.evaluation.count_stopped(by_reason);
     if (shard.lease.holder() != name_ && checkers_.is_there(shard.lease.holder())) {
-      lagging[at] = false;
+      for (std::size_t lane = 0; lane < kLanes; ++lane) lagging[kLanes * at + lane] = false;
     }
   }
   if (lagging.none()) return by_reason;

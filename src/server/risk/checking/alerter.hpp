@@ -66,8 +66,6 @@ class Alerter {
     /// How many of its outcomes go with the change under way.
     std::size_t committing = 0;
   };
-  /// One for most owners, and one for those who have held the others up.
-  static constexpr std::size_t kLanes = 2;
 
   struct Shard {
     bool is_held() const { return !lanes.empty(); }
@@ -77,9 +75,7 @@ class Alerter {
     wire::RuleShard lease;
     /// While we hold it.
     std::deque<Lane> lanes;
-    /// The owners of the second.
-    std::set<std::string> costly;
-    /// One who joins those once no change is under way.
+    /// An owner whom the next lease is to name as costly.
     std::optional<std::string> newly_costly;
     Instant listed_at;
     /// Whether we have what it needs, so that its holder may be relieved.
@@ -103,8 +99,9 @@ class Alerter {
   bool may_claim(std::size_t shard) const;
   void record(UnixNanos now);
   /// Returns whether none is left.
-  bool add_outcomes(Shard& shard, Draft& draft);
-  Version through_of(Shard& shard);
+  static bool add_outcomes(Lane& lane, Draft& draft);
+  /// Adds a held shard's outcomes, and gives the lease that goes with them.
+  wire::RuleShard add_shard(Shard& shard, bool is_due, Draft& draft);
   /// Records the draft's alerts and those of other publishers, or else leaves them to the sender.
   void add_alerts(Draft& draft, bool is_due, UnixNanos now);
   /// One try at that, which takes up to `most` alerts and as many other owners' outages.

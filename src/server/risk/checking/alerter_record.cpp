@@ -39,33 +39,38 @@ struct Alerter::Draft {
   std::size_t most_bytes = 0;
 };
 
-bool Alerter::add_outcomes(Shard& shard, Draft& draft) {
-  for (Lane& lane : shard.lanes) {
-    for (const Evaluation::Outcome& outcome : lane.evaluation.outcomes()) {
-      if (draft.state_bytes + draft.findings.bytes() >= draft.most_bytes) return false;
-      shard.is_committing = true;
-      ++lane.committing;
-      for (wire::Alert alert : outcome.alerts) {
-        alert.set_rule(std::string{rule_in(outcome.rule)});
-        draft.findings.add(std::move(alert));
-      }
-      if (!outcome.state) continue;
-      draft.state_bytes += 2 * outcome.rule.size() + outcome.state->ByteSizeLong();
-      draft.states[outcome.rule] = &*outcome.state;
+bool Alerter::add_outcomes(Lane& lane, Draft& draft) {
+  for (const Evaluation::Outcome& outcome : lane.evaluation.outcomes()) {
+    if (draft.state_bytes + draft.findings.bytes() >= draft.most_bytes) return false;
+    ++lane.committing;
+    for (wire::Alert alert : outcome.alerts) {
+      alert.set_rule(std::string{rule_in(outcome.rule)});
+      draft.findings.add(std::move(alert));
     }
+    if (!outcome.state) continue;
+    draft.state_bytes += 2 * outcome.rule.size() + outcome.state->ByteSizeLong();
+    draft.states[outcome.rule] = &*outcome.state;
   }
   return true;
 }
 
-Version Alerter::through_of(Shard& shard) {
-  std::optional<Version> least;
-  for (Lane& lane : shard.lanes) {
-    if (const auto own = lane.evaluation.through()) least = std::min(least.value_or(*own), *own);
-  }
-  // One with nothing to do keeps up too, so that any that does not is known to lag.
+wire::RuleShard Alerter::add_shard(Shard& shard, bool is_due, Draft& draft) {
   const Version newest = std::min(sources_.market.newest_result(), catalog_.sealed());
-  const Version recorded = to_version(shard.lease.through());
-  return least.value_or(is_needed() ? std::max(recorded, newest) : recorded);
+  std::vector<Version> throughs;
+  for (Lane& lane : shard.lanes) {
+    Version& through = throughs.emplace_back(through_in(shard.lease, throughs.size()));
+    if (add_outcomes(lane, draft) && is_due) {
+      // One with nothing to do keeps up too, so that any that does not is known to lag.
+      through =
+          lane.evaluation.through().value_or(is_needed() ? std::max(through, newest) : through);
+    }
+    shard.is_committing |= lane.committing > 0;
+  }
+  wire::RuleShard lease = shard.lease;
+  lease.set_through(count(std::ranges::min(throughs)));
+  if (const auto owner = std::exchange(shard.newly_costly, {})) lease.add_costly(*owner);
+  lease.set_others_through(lease.costly().empty() ? 0 : count(throughs.front()));
+  return lease;
 }
 
 wire::CatalogChange Alerter::with_alerts(const Draft& draft, std::size_t most, bool makes_room,
@@ -131,17 +136,12 @@ void Alerter::record(UnixNanos now) {
   for (std::size_t turn = 0; turn < kShards; ++turn) {
     const std::size_t at = (first + turn) % kShards;
     Shard& shard = shards_.at(at);
-    std::int64_t through = shard.lease.through();
-    if (shard.is_held()) {
-      if (add_outcomes(shard, draft) && is_due) through = count(through_of(shard));
-      if (!shard.is_committing && through == shard.lease.through()) continue;
-    } else if (!may_claim(at) || !is_needed()) {
-      continue;
-    }
-    shard.is_committing = true;
-    wire::RuleShard lease;
+    if (!shard.is_held() && (!may_claim(at) || !is_needed())) continue;
+    wire::RuleShard lease = shard.is_held() ? add_shard(shard, is_due, draft) : shard.lease;
+    shard.is_committing |=
+        !shard.is_held() || lease.SerializeAsString() != shard.lease.SerializeAsString();
+    if (!shard.is_committing) continue;
     lease.set_holder(name_);
-    lease.set_through(through);
     const std::string key = kShardPrefix + std::to_string(at);
     catalog.require_unchanged(change, key);
     add_write(change, key, &lease);
@@ -183,11 +183,12 @@ void Alerter::conclude(const wire::CatalogOutcome& outcome) {
     }
     if (!is_recorded) continue;
     shard.revision = outcome.revision();
-    shard.lease = value_in<wire::RuleShard>(entry);
+    const wire::RuleShard former = std::exchange(shard.lease, value_in<wire::RuleShard>(entry));
     shard.is_warm = false;
-    if (shard.is_held()) continue;
+    claimed += shard.is_held() ? 0 : 1;
+    if (shard.is_held() && former.costly_size() == shard.lease.costly_size()) continue;
+    shard.newly_costly.reset();
     start_lanes(at);
-    ++claimed;
   }
   if (claimed > 0) set_limits();
   if (claimed > 1) spdlog::info("checking {} more of {} shards of the rules", claimed, kShards);

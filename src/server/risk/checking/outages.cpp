@@ -151,7 +151,7 @@ void Outages::fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft
 }
 
 void Outages::note_lags(UnixNanos now, std::size_t most, Draft& draft) {
-  const ShardSet lagging = progress_.lagging();
+  const LaneSet lagging = progress_.lagging();
   // One change may be drawn up several times.
   if (lagging.none() || (now != lags_noted_at_ && now < lags_noted_at_ + kLagPeriod)) return;
   lags_noted_at_ = {};
@@ -194,7 +194,7 @@ bool Outages::is_over(const std::string& owner, const wire::Outage& outage, Unix
   // A shard that has yet to come so far may meet the same outage.
   const Version passed =
       std::max(to_version(outage.resumed()), to_version(outage.missed()) + market_.step());
-  const ShardSet unsure = progress_.lagging() | progress_.before(passed);
+  const LaneSet unsure = progress_.lagging() | progress_.before(passed);
   const auto is_unsure = [&](const std::string& id) {
     return progress_.first_lacking(id, unsure).has_value();
   };

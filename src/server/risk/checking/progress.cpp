@@ -13,9 +13,12 @@ void Progress::review() {
   // Nobody holds a shard while there are no rules.
   const bool is_idle = sources_.rules.by_view().empty();
   for (std::size_t at = 0; at < kShards; ++at) {
-    Mark& mark = marks_.at(at);
     const wire::CatalogEntry* lease = sources_.catalog.find(kShardPrefix + std::to_string(at));
-    mark.through = to_version(value_in<wire::RuleShard>(lease).through());
+    leases_.at(at) = value_in<wire::RuleShard>(lease);
+  }
+  for (std::size_t at = 0; at < marks_.size(); ++at) {
+    Mark& mark = marks_.at(at);
+    mark.through = through_in(leases_.at(at / kLanes), at % kLanes);
     if (is_idle || mark.through >= std::min(mark.target, newest)) {
       mark.target = newest;
       mark.since = env_.now();
@@ -25,10 +28,10 @@ void Progress::review() {
   }
 }
 
-ShardSet Progress::before(Version version) const {
-  ShardSet shards;
-  for (std::size_t at = 0; at < kShards; ++at) shards[at] = marks_.at(at).through < version;
-  return shards;
+LaneSet Progress::before(Version version) const {
+  LaneSet lanes;
+  for (std::size_t at = 0; at < marks_.size(); ++at) lanes[at] = marks_.at(at).through < version;
+  return lanes;
 }
 
 ShardSet Progress::with_books() const {
@@ -41,16 +44,20 @@ ShardSet Progress::with_books() const {
   return with_books_;
 }
 
-std::optional<Version> Progress::first_lacking(const std::string& id, ShardSet shards) const {
+std::optional<Version> Progress::first_lacking(const std::string& id, LaneSet lanes) const {
   const Rule& rule = *sources_.rules.find(id);
-  ShardSet own = covers_each_book(rule.terms) ? with_books() : ShardSet{};
-  shards &= own.set(shard_of(id, rule.terms));
-  if (shards.none() || state_of(sources_.catalog, id, rule.revision).interrupted_from() != 0) {
-    return std::nullopt;
-  }
+  ShardSet shards = covers_each_book(rule.terms) ? with_books() : ShardSet{};
+  shards.set(shard_of(id, rule.terms));
   Version least = Version::max();
-  for (std::size_t at = 0; at < kShards; ++at) {
-    if (shards[at]) least = std::min(least, marks_.at(at).through);
+  for (std::size_t shard = 0; shard < kShards; ++shard) {
+    if (!shards[shard]) continue;
+    const bool is_costly = std::ranges::count(leases_.at(shard).costly(), rule.terms.owner()) > 0;
+    const std::size_t lane = kLanes * shard + (is_costly ? 1 : 0);
+    if (lanes[lane]) least = std::min(least, marks_.at(lane).through);
+  }
+  if (least == Version::max() ||
+      state_of(sources_.catalog, id, rule.revision).interrupted_from() != 0) {
+    return std::nullopt;
   }
   const std::chrono::seconds step = sources_.market.step();
   return wire::floor_version(std::max(least, rule.after), step) + step;
