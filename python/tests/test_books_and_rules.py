@@ -158,6 +158,6 @@ def test_trades_go_in_batches_and_from_a_stream(cluster):
         assert books.follow(trades()) == 1
     newest = {f"S{number}": 3000 + number for number in range(1500)}
     assert books.get("one").positions == {"XOM": HELD["XOM"]} | newest
-    with pytest.raises(ValueError, match="give 0"):
-        books.follow([("two", "JPM", 4), ("two", "JPM", float("nan"))])
+    with pytest.warns(UserWarning, match="give 0"):
+        assert books.follow([("two", "JPM", 4), ("two", "JPM", float("nan"))]) == 1
     assert books.get("two").positions == HELD | {"CVX": 2, "XOM": 3, "JPM": 4}

@@ -20,7 +20,6 @@ namespace comove::cli {
 namespace {
 
 constexpr std::chrono::milliseconds kPause = 10ms;
-constexpr std::size_t kLongestLine = 4096;
 constexpr std::size_t kFirstBytes = 1 << 20;
 constexpr std::size_t kLastBytes = 4096;
 /// A pipe that is never empty is left after this much.
@@ -60,8 +59,11 @@ bool GrowingLines::still_has(const std::string& bytes, off_t offset) const {
   return ::pread(file_, found.data(), found.size(), offset) == std::ssize(bytes) && found == bytes;
 }
 
-bool GrowingLines::has_started_anew() const {
-  if (!still_has(last_, offset_ - std::ssize(last_)) || !still_has(first_, 0)) return true;
+bool GrowingLines::is_rewritten() const {
+  return !still_has(last_, offset_ - std::ssize(last_)) || !still_has(first_, 0);
+}
+
+bool GrowingLines::is_replaced() const {
   struct stat named {};
   struct stat own {};
   // Until its successor has bytes, a file that has been moved away may still be written to.
@@ -70,7 +72,15 @@ bool GrowingLines::has_started_anew() const {
 }
 
 bool GrowingLines::read(const std::function<void(std::string_view, std::size_t)>& take) {
-  if (is_regular_ && !ends_ && has_started_anew()) open();
+  if (is_regular_ && !ends_ && is_rewritten()) {
+    spdlog::warn(
+        "{} was emptied or rewritten after line {}, and is read from its start. Any later line "
+        "that it had is left out",
+        path_, lines_);
+    open();
+  } else if (is_regular_ && !ends_ && is_replaced()) {
+    open();
+  }
   std::array<char, 64 << 10> buffer{};
   for (std::size_t total = 0; is_regular_ || total < kMostPipeBytes;) {
     pollfd wanted{.fd = file_, .events = POLLIN};
@@ -93,7 +103,9 @@ bool GrowingLines::read(const std::function<void(std::string_view, std::size_t)>
       start = end + 1;
     }
     rest_.erase(0, start);
-    if (rest_.size() > kLongestLine) throw Error("line {} of {} has no end", lines_ + 1, path_);
+    if (rest_.size() <= kLongestLine) continue;
+    if (lines_ == 0) throw Error("line 1 of {} has no end", path_);
+    rest_.resize(kLongestLine + 1);
   }
   return true;
 }

@@ -9,9 +9,13 @@
 namespace comove::cli {
 
 /// The whole lines of a pipe, or of a file that is still being written. A file that is replaced,
-/// rewritten or cut short is read again from its start. Each call throws Error if it cannot read.
+/// rewritten or cut short is read again from its start, with a warning unless it was replaced. Each
+/// call throws Error if it cannot read.
 class GrowingLines {
  public:
+  /// A longer line may be given without its middle.
+  static constexpr std::size_t kLongestLine = 4096;
+
   /// "-" is standard input. With `ends`, a file is read only as far as it goes.
   GrowingLines(std::string path, bool ends);
   GrowingLines(GrowingLines&&) = delete;
@@ -27,7 +31,8 @@ class GrowingLines {
  private:
   void open();
   bool still_has(const std::string& bytes, off_t offset) const;
-  bool has_started_anew() const;
+  bool is_rewritten() const;
+  bool is_replaced() const;
 
   std::string path_;
   bool ends_;

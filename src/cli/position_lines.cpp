@@ -18,24 +18,54 @@
 
 namespace comove::cli {
 
-std::optional<PositionLine> parse_position_line(std::string_view line, std::size_t number) {
-  if (number == 1 && line.starts_with("\ufeff")) line.remove_prefix(3);
+namespace {
+
+Row split(std::string_view line) {
+  if (line.starts_with("\ufeff")) line.remove_prefix(3);
   line = trimmed(line);
-  if (line.find_first_not_of(',') == line.npos) return std::nullopt;
+  if (line.find_first_not_of(',') == line.npos) return {};
   // Most lines need none of the general reader's care.
   const bool is_bare = line.find_first_of("\"' \t") == std::string_view::npos;
-  Row cells = is_bare ? Row(absl::StrSplit(absl::string_view{line.data(), line.size()}, ','))
-                      : cells_of(line, ",");
+  return is_bare ? Row(absl::StrSplit(absl::string_view{line.data(), line.size()}, ','))
+                 : cells_of(line, ",");
+}
+
+}  // namespace
+
+bool is_heading_line(std::string_view line) {
+  const Row cells = split(line);
   double value = 0;
-  if (number == 1 && !(cells.size() == 3 && absl::SimpleAtod(cells[2], &value))) {
-    if (cells.size() == 3 && positions::is_headed(cells[2], " value marketvalue ") &&
-        heading_of(cells[0]) != Heading::kPlain) {
-      return std::nullopt;
-    }
-    throw Error(
-        "the columns must be book, symbol and value, which is a position's new value, in that "
-        "order and between commas");
+  if (cells.empty() || (cells.size() == 3 && absl::SimpleAtod(cells[2], &value))) return false;
+  if (cells.size() == 3 && positions::is_headed(cells[2], " value marketvalue ") &&
+      heading_of(cells[0]) != Heading::kPlain) {
+    return true;
   }
+  throw Error(
+      "line 1: the columns must be book, symbol and value, which is a position's new value, in "
+      "that order and between commas");
+}
+
+std::string PositionLineParser::book_of(const std::string& label) {
+  const bool is_name = wire::is_name(label.substr(0, label.find('@')));
+  std::string name = is_name ? label : name_for(label);
+  if (!is_name) {
+    path_of("book", name);
+    if (label.find_first_of("!#$%*+<=>@^|~") != label.npos) {
+      throw Error("there is no book {}; if that is {}, write it so", shown(label), name);
+    }
+  }
+  const std::string& first = labels_.try_emplace(name, label).first->second;
+  if (first != label) {
+    throw Error("{} and {} would both be the book {}", shown(first), shown(label), name);
+  }
+  return name;
+}
+
+std::optional<PositionLine> PositionLineParser::parse(std::string_view line) {
+  if (line.size() > GrowingLines::kLongestLine) throw Error("it is too long to be a position");
+  Row cells = split(line);
+  if (cells.empty()) return std::nullopt;
+  double value = 0;
   if (!is_utf8(line)) throw Error("it is not UTF-8 text");
   if (cells.size() != 3) {
     throw Error("it has {} cells, and not 3 as alpha,XOM,1250000 has", cells.size());
@@ -44,18 +74,17 @@ std::optional<PositionLine> parse_position_line(std::string_view line, std::size
     throw Error("the value {} is not a plain number, as -1250000.5 is", shown(cells[2]));
   }
   risk::require_position(cells[1], value);
-  if (!wire::is_name(cells[0].substr(0, cells[0].find('@')))) {
-    path_of("book", cells[0] = name_for(cells[0]));
-  }
-  return PositionLine{std::move(cells[0]), std::move(cells[1]), value};
+  return PositionLine{book_of(cells[0]), std::move(cells[1]), value};
 }
 
 ManyBooks read_position_lines(const std::string& path) {
   ManyBooks books;
+  PositionLineParser parser;
   auto last = books.end();
   const auto take = [&](std::string_view line, std::size_t number) {
+    if (number == 1 && is_heading_line(line)) return;
     try {
-      std::optional<PositionLine> own = parse_position_line(line, number);
+      std::optional<PositionLine> own = parser.parse(line);
       if (!own) return;
       if (last == books.end() || last->first != own->book)
         last = books.try_emplace(own->book).first;

@@ -18,9 +18,22 @@ struct PositionLine {
   double value = 0;
 };
 
-/// Nothing for an empty line, or for headings in line 1. Throws Error for any other that is no
-/// position.
-std::optional<PositionLine> parse_position_line(std::string_view line, std::size_t number);
+/// For line 1. Throws Error for other headings, since the rest may then be quantities or changes.
+bool is_heading_line(std::string_view line);
+
+/// Takes a label such as `Crédit (EU)` for the book that `books load` makes of it, unless it may
+/// mean another: if it has a mark that does more than part words, or another label has that name.
+class PositionLineParser {
+ public:
+  /// Nothing for an empty line. Throws Error for any other that is no position.
+  std::optional<PositionLine> parse(std::string_view line);
+
+ private:
+  std::string book_of(const std::string& label);
+
+  /// By name, the first label that stood for it.
+  std::map<std::string, std::string, std::less<>> labels_;
+};
 
 /// By book, the symbols with their values.
 using ManyBooks = std::map<std::string, std::vector<std::pair<std::string, double>>>;

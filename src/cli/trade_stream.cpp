@@ -3,16 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <cstdio>
-#include <map>
 #include <memory>
 #include <random>
+#include <set>
+#include <span>
 #include <utility>
 
 #include "base/error.hpp"
 #include "cli/collection.hpp"
-#include "cli/growing_lines.hpp"
-#include "cli/position_lines.hpp"
-#include "files/lists/loose_csv.hpp"
+#include "cli/waiting_trades.hpp"
+#include "files/bytes/csv.hpp"
 #include "screen/json.hpp"
 
 namespace comove::cli {
@@ -23,6 +23,10 @@ namespace json = boost::json;
 /// These are well within a request's limits.
 constexpr std::size_t kBatchSize = 8000;
 constexpr std::size_t kBatchBytes = 200 << 10;
+constexpr unsigned kBadRequest = 400;
+constexpr unsigned kForbidden = 403;
+
+using Aliases = WaitingTrades::Aliases;
 
 struct Options {
   std::string file = "-";
@@ -30,8 +34,7 @@ struct Options {
   bool json = false;
 };
 
-/// Keeps each position's newest value until it is sent. So a file that is read again from its
-/// start takes no position through its old values.
+/// Sends trades in their order, and leaves out only those that are refused.
 class TradeStream {
  public:
   TradeStream(Publishers& publishers, bool prints) : publishers_(publishers), prints_(prints) {
@@ -39,50 +42,60 @@ class TradeStream {
     name_ = fmt::format("follow-{:08x}{:08x}{:08x}", device(), device(), device());
   }
 
-  void take(std::string_view line, std::size_t number) {
-    try {
-      if (const auto own = parse_position_line(line, number)) {
-        waiting_[own->book][own->symbol] = own->value;
-      }
-    } catch (const Error& error) {
-      // Under other headings, the rest may be quantities or changes.
-      if (number == 1) throw Error("line 1: {}", error.what());
-      spdlog::warn("left out line {}: {}", number, error.what());
-      ++left_out_;
+  /// Waits out an outage.
+  Aliases read_aliases() {
+    const Publishers::Request request{.path = "/v1/instruments"};
+    Publishers::Answer answer = publishers_.ask(request);
+    for (; !answer.is_ok() && answer.may_pass; answer = publishers_.ask(request)) {
+      spdlog::warn("trades are waiting: {}", answer.reason);
     }
+    Aliases aliases;
+    if (answer.status == kForbidden) return aliases;  // Trading needs no right to read.
+    for (const json::value& instrument : answer.value().at("instruments").as_array()) {
+      const json::value* others = instrument.as_object().if_contains("aliases");
+      if (others == nullptr) continue;
+      for (const json::value& alias : others->as_array()) {
+        aliases.emplace(alias.as_string(), instrument.at("symbol").as_string());
+      }
+    }
+    return aliases;
   }
 
-  void send_all() {
-    json::object books;
-    std::size_t size = 0;
-    std::size_t bytes = 0;
-    for (const auto& [book, values] : std::exchange(waiting_, {})) {
-      for (const auto& [symbol, value] : values) {
-        json::value& own = books[book];
-        bytes += symbol.size() + 1 + sizeof(value) + (own.is_null() ? book.size() : 0);
-        (own.is_null() ? own.emplace_object() : own.get_object())[symbol] = value;
-        if (++size < kBatchSize && bytes < kBatchBytes) continue;
-        send(std::exchange(books, {}));
-        size = bytes = 0;
+  void send_all(std::span<const PositionLine> trades) {
+    while (!trades.empty()) {
+      std::size_t size = 0;
+      std::size_t bytes = 0;
+      for (std::set<std::string_view> books;
+           size < std::min(trades.size(), kBatchSize) && bytes < kBatchBytes; ++size) {
+        const PositionLine& trade = trades[size];
+        bytes += trade.symbol.size() + 1 + sizeof(trade.value) +
+                 (books.insert(trade.book).second ? trade.book.size() : 0);
       }
+      send({trades.begin(), trades.begin() + static_cast<std::ptrdiff_t>(size)});
+      trades = trades.subspan(size);
     }
-    send(std::move(books));
   }
 
   std::size_t sent() const { return sent_; }
   std::size_t left_out() const { return left_out_; }
 
  private:
-  void send(json::object books) {
-    while (!books.empty()) {
+  void send(std::vector<PositionLine> trades) {
+    while (!trades.empty()) {
+      json::object books;
+      for (const PositionLine& trade : trades) {
+        json::value& own = books[trade.book];
+        (own.is_null() ? own.emplace_object() : own.get_object())[trade.symbol] = trade.value;
+      }
       const json::object body{{"books", books}, {"stream", name_}, {"sequence", ++sequence_}};
       const Publishers::Answer answer = send_in_order(
           publishers_, {.method = "PATCH", .path = "/v1/books", .body = screen::compact(body)},
           &seen_);
       if (const std::string book = cell_of(answer.body, "book"); !book.empty()) {
         spdlog::warn("left out trades in {}: {}", book, answer.reason);
-        left_out_ += books.at(book).as_object().size();
-        books.erase(book);
+        left_out_ += std::erase_if(trades, [&](const auto& trade) { return trade.book == book; });
+      } else if (answer.status == kBadRequest) {
+        return send_apart(trades, answer.reason);
       } else if (answer.may_pass) {
         spdlog::warn("trades are waiting: {}", answer.reason);
       } else {
@@ -90,6 +103,18 @@ class TradeStream {
         return report(answer.value(), std::move(books));
       }
     }
+  }
+
+  /// One of them is refused, or two do not go together, as a book's name and its id do not.
+  void send_apart(const std::vector<PositionLine>& trades, const std::string& reason) {
+    if (trades.size() == 1) {
+      spdlog::warn("left out {} in {}: {}", shown(trades[0].symbol), trades[0].book, reason);
+      ++left_out_;
+      return;
+    }
+    const auto middle = trades.begin() + std::ssize(trades) / 2;
+    send({trades.begin(), middle});
+    send({middle, trades.end()});
   }
 
   void report(json::object answer, json::object books) {
@@ -106,22 +131,22 @@ class TradeStream {
   std::uint64_t sequence_ = 0;
   /// With this, a batch that we give up cannot undo what a later run or anybody else sets.
   std::string seen_;
-  std::map<std::string, std::map<std::string, double>> waiting_;
   std::size_t sent_ = 0;
   std::size_t left_out_ = 0;
 };
 
 void follow(const Options& options, Publishers& publishers) {
-  GrowingLines lines(options.file, options.to_end);
+  WaitingTrades waiting(options.file, options.to_end);
   TradeStream stream(publishers, options.json);
-  for (bool has_more = true; has_more; stream.send_all()) {
-    has_more = lines.read(std::bind_front(&TradeStream::take, &stream));
+  const Aliases aliases = stream.read_aliases();
+  for (std::vector<PositionLine> trades; !(trades = waiting.take(aliases)).empty();) {
+    stream.send_all(trades);
   }
   if (!options.json) fmt::print("Set {} positions.\n", stream.sent());
-  if (!trimmed(lines.rest()).empty()) {
-    throw Error("left out the last line, which has no end and may be cut short");
+  waiting.require_whole();
+  if (const std::size_t left_out = waiting.left_out() + stream.left_out(); left_out > 0) {
+    throw Error("left out {} trades", left_out);
   }
-  if (stream.left_out() > 0) throw Error("left out {} trades", stream.left_out());
 }
 
 }  // namespace

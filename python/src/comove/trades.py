@@ -1,12 +1,14 @@
 """Batches of trades, which reach their books in order."""
 
+import functools
 import os
 import secrets
 import threading
 import time
 import warnings
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+from typing import TypeVar
 
 from comove.error import Error, Refused
 from comove.positions import checked
@@ -15,6 +17,11 @@ from comove.publishers import Publishers
 BATCH_SIZE = 1000
 """So many fit in a request, however long their names."""
 MOST_WAITING = 1_000_000
+
+_Trade = tuple[str, str, float]
+_Newest = dict[tuple[str, str], float]
+"""Values by book and symbol, in the order of their last trades."""
+_Answer = TypeVar("_Answer")
 
 
 @dataclass(frozen=True)
@@ -39,74 +46,128 @@ class Stream:
         answer = publishers.patch("books", {"books": books} | place)
         return Traded(answer["revision"], answer["first_version"])
 
-    def follow(self, publishers: Publishers, trades: Iterable[tuple[str, str, float]]) -> int:
+    def follow(self, publishers: Publishers, trades: Iterable[_Trade]) -> int:
         waiting, refused = _Waiting(trades), 0
         try:
-            while values := list(waiting.take().items()):
-                for start in range(0, len(values), BATCH_SIZE):
-                    refused += self._insist(publishers, values[start:start + BATCH_SIZE])
+            symbols = _insist(lambda: _read_aliases(publishers))
+            while (taken := waiting.take()) is not None:
+                newest, faults = taken
+                for fault in faults:
+                    warnings.warn(fault, stacklevel=3)
+                refused += len(faults)
+                positions = _without_older_spellings(newest, symbols)
+                for start in range(0, len(positions), BATCH_SIZE):
+                    refused += self._send_or_name(publishers, positions[start:start + BATCH_SIZE])
         finally:
             waiting.stop()
         return refused
 
-    def _insist(self, publishers: Publishers, batch: list[tuple[tuple[str, str], float]]) -> int:
+    def _send_or_name(self, publishers: Publishers, batch: list[_Trade]) -> int:
         """Returns how many are refused."""
-        books: dict[str, dict[str, float]] = {}
-        for (book, symbol), value in batch:
-            books.setdefault(book, {})[symbol] = value
         refused = 0
-        while books:
+        while batch:
+            books: dict[str, dict[str, float]] = {}
+            for book, symbol, value in batch:
+                books.setdefault(book, {})[symbol] = value
             try:
-                self.send(publishers, books)
+                _insist(functools.partial(self.send, publishers, books))
                 break
-            except Error as error:
-                if isinstance(error, Refused) and error.book:
-                    refused += len(books.pop(error.book))
-                    warnings.warn(f"left out trades in {error.book}: {error}", stacklevel=2)
-                elif (isinstance(error, Refused) and not error.may_pass
-                      and error.cause != "overtaken"):
+            except Refused as refusal:
+                if refusal.book:
+                    refused += len(books[refusal.book])
+                    batch = [trade for trade in batch if trade[0] != refusal.book]
+                    warnings.warn(f"left out trades in {refusal.book}: {refusal}", stacklevel=2)
+                elif refusal.status not in (400, 413):
                     raise
-                else:
-                    warnings.warn(f"trades are waiting: {error}", stacklevel=2)
-                    time.sleep(1)
+                elif len(batch) == 1:
+                    warnings.warn(f"left out {batch[0]}: {refusal}", stacklevel=2)
+                    return refused + 1
+                else:  # One is bad, or two do not go together, as a book's name and its id do not.
+                    halves = batch[:len(batch) // 2], batch[len(batch) // 2:]
+                    return refused + sum(self._send_or_name(publishers, half) for half in halves)
         return refused
+
+
+def _insist(request: Callable[[], _Answer]) -> _Answer:
+    """Waits out an outage."""
+    while True:
+        try:
+            return request()
+        except Error as error:
+            if isinstance(error, Refused) and (
+                    error.book or not (error.may_pass or error.cause == "overtaken")):
+                raise
+            warnings.warn(f"trades are waiting: {error}", stacklevel=2)
+            time.sleep(1)
+
+
+def _read_aliases(publishers: Publishers) -> dict[str, str]:
+    try:
+        instruments = publishers.get("instruments", {})["instruments"]
+    except Refused as refusal:
+        if refusal.status != 403:
+            raise
+        return {}  # Trading needs no right to read.
+    return {alias: each["symbol"] for each in instruments for alias in each.get("aliases", ())}
+
+
+def _without_older_spellings(newest: _Newest, symbols: dict[str, str]) -> list[_Trade]:
+    """The trades stay in their order."""
+    last = {(book, symbols.get(symbol, symbol)): symbol for book, symbol in newest}
+    return [(book, symbol, value) for (book, symbol), value in newest.items()
+            if last[book, symbols.get(symbol, symbol)] == symbol]
 
 
 class _Waiting:
     """Draws from the trades in a thread of its own, and keeps each position's newest value."""
 
-    def __init__(self, trades: Iterable[tuple[str, str, float]]) -> None:
-        self._values: dict[tuple[str, str], float] = {}
+    def __init__(self, trades: Iterable[_Trade]) -> None:
+        self._values: _Newest = {}
+        self._faults: list[str] = []
         self._changed = threading.Condition()
         self._is_over = False
         self._failure: BaseException | None = None
         threading.Thread(target=self._draw, args=(trades,), daemon=True).start()
 
-    def _draw(self, trades: Iterable[tuple[str, str, float]]) -> None:
+    def _draw(self, trades: Iterable[_Trade]) -> None:
         try:
-            for book, symbol, value in trades:
-                number = checked({symbol: value})[symbol]
+            for trade in trades:
                 with self._changed:
-                    self._changed.wait_for(
-                        lambda: len(self._values) < MOST_WAITING or self._is_over)
+                    self._changed.wait_for(lambda: self._is_over or MOST_WAITING > (
+                        len(self._values) + len(self._faults)))
                     if self._is_over:
                         return
-                    self._values[book, symbol] = number
+                    self._add(trade)
                     self._changed.notify_all()
         except BaseException as failure:  # noqa: BLE001 - take() raises it in the caller's thread.
             self._failure = failure
         finally:
             self.stop()
 
-    def take(self) -> dict[tuple[str, str], float]:
-        """Empty at the end. If the trades have ended with an exception, it then raises that."""
+    def _add(self, trade: _Trade) -> None:
+        try:
+            book, symbol, value = trade
+            if not isinstance(book, str) or not book:
+                raise ValueError(f"{book!r} is no name of a book")
+            number = checked({symbol: value})[symbol]
+        except (TypeError, ValueError, OverflowError) as fault:
+            self._faults.append(f"left out {trade!r}: {fault}")
+        else:
+            self._values.pop((book, symbol), None)
+            self._values[book, symbol] = number
+
+    def take(self) -> tuple[_Newest, list[str]] | None:
+        """The values, and what was wrong with other trades. None at the end. If the trades have
+        ended with an exception, it then raises that."""
         with self._changed:
-            self._changed.wait_for(lambda: self._values or self._is_over)
-            values, self._values = self._values, {}
+            self._changed.wait_for(lambda: self._values or self._faults or self._is_over)
+            taken, self._values, self._faults = (self._values, self._faults), {}, []
             self._changed.notify_all()
-        if not values and self._failure:
+        if any(taken):
+            return taken
+        if self._failure:
             raise self._failure
-        return values
+        return None
 
     def stop(self) -> None:
         with self._changed:

@@ -1,4 +1,6 @@
 // Books and pages of alerts while retention deletes the changes that logged them.
+#include <gtest/gtest-spi.h>
+
 #include "log/storage/checkpoints.hpp"
 #include "roles/gateway/attachments/files.hpp"
 #include "sim/archive/archived.hpp"
@@ -277,6 +279,24 @@ TEST_F(Carried, SabotageThatSpoilsEveryCopyIsNoticedAndStopsNoGateway) {
   EXPECT_THAT(it.unreadable(), ElementsAre("positions 2 of beta"));
   it.rig.world.run_for(30s);
   EXPECT_TRUE(it.await_ready());
+}
+
+TEST(Expiry, IsYetToKeepABooksPastForAsLongAsItsSteps) {
+  Booked it(1);
+  it.start(20min, 20min);
+  it.rig.world.run_for(3min);
+  it.put("alpha");
+  const log::Index first_put = it.log_of("g1").applied;
+  it.rig.world.run_for(10min);
+  it.put("alpha");
+  it.put("beta");
+  std::vector<std::string> unreadable;
+  for (int minute = 0; minute < 40 && unreadable.empty(); ++minute) {
+    it.rig.world.run_for(1min);
+    if (it.state().first_marked() > first_put) unreadable = it.unreadable();
+  }
+  // Expected to fail, as the README's known issues say.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unreadable, IsEmpty()), "positions 1 of alpha");
 }
 
 class CarryingAmidFaults : public testing::TestWithParam<std::uint64_t> {};

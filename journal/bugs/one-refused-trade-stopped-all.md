@@ -1,0 +1,15 @@
+# One refused trade stopped all others
+
+**Found by** a tester (a model), with `two_spellings_of_a_symbol_stop_books_follow_for_good` and `python_follow_drops_good_trades_beside_a_refused_one`.
+
+**How it showed.** A file with `XOM` and its alias `XOM.N` ended `books follow` at each start. In Python, a row with an empty symbol raised, and took the good trades beside it along.
+
+**Cause.** Both clients kept the newest value of each spelling, not of each position, and took any 400 that named no book as fatal.
+
+**Fix.** Both send trades in the order of their lines, and halve a batch that gets such a 400 until the one bad trade can be named. That also covers a book which is called by its name and by its id.
+Halving alone would take a position through its older spelling's value at each start, so both first read the aliases, and drop older spellings.
+A bad symbol in line 1 and an endless line are now bad lines like any other.
+
+**Cost.** One more request at the start. Python's `follow` warns of a value such as NaN and counts it, where it raised `ValueError`.
+
+**Tests.** The other four in `python/tests/test_following_trades.py`. `test_books_and_rules.py` expected that `ValueError`, and now expects the warning and the count.

@@ -1,0 +1,87 @@
+#include "cli/waiting_trades.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/error.hpp"
+#include "files/lists/loose_csv.hpp"
+
+namespace comove::cli {
+namespace {
+
+/// Reading pauses while this many positions wait.
+constexpr std::size_t kMostWaiting = 1'000'000;
+
+}  // namespace
+
+WaitingTrades::WaitingTrades(std::string path, bool ends)
+    : lines_(std::move(path), ends), reader_(std::bind_front(&WaitingTrades::read, this)) {}
+
+void WaitingTrades::read(const std::stop_token& stop) {
+  for (bool has_more = true; has_more && !stop.stop_requested();) {
+    Newest newest = read_some(has_more);
+    std::unique_lock lock(mutex_);
+    while (!newest.empty()) {
+      auto trade = newest.extract(newest.begin());
+      waiting_.insert_or_assign(std::move(trade.key()), trade.mapped());
+    }
+    is_over_ = !has_more;
+    changed_.notify_all();
+    changed_.wait(lock, stop, [this] { return waiting_.size() < kMostWaiting; });
+  }
+}
+
+WaitingTrades::Newest WaitingTrades::read_some(bool& has_more) {
+  Newest newest;
+  const auto take = [&](std::string_view line, std::size_t number) {
+    if (number == 1 && is_heading_line(line)) return;
+    try {
+      if (auto trade = parser_.parse(line)) {
+        newest[{std::move(trade->book), std::move(trade->symbol)}] = {++trades_, trade->value};
+      }
+    } catch (const Error& error) {
+      spdlog::warn("left out line {}: {}", number, error.what());
+      ++left_out_;
+    }
+  };
+  try {
+    has_more = lines_.read(take);
+  } catch (const Error&) {
+    failure_ = std::current_exception();
+    has_more = false;
+  }
+  return newest;
+}
+
+std::vector<PositionLine> WaitingTrades::take(const Aliases& aliases) {
+  std::unique_lock lock(mutex_);
+  changed_.wait(lock, [this] { return !waiting_.empty() || is_over_; });
+  const Newest taken = std::exchange(waiting_, {});
+  lock.unlock();
+  changed_.notify_all();
+
+  std::vector<const Newest::value_type*> newest_first;
+  for (const auto& trade : taken) newest_first.push_back(&trade);
+  std::ranges::sort(newest_first, std::greater{}, [](const auto* it) { return it->second.first; });
+  std::vector<PositionLine> trades;
+  std::set<std::pair<std::string_view, std::string_view>> met;
+  for (const auto* trade : newest_first) {
+    const auto& [book, symbol] = trade->first;
+    const auto alias = aliases.find(symbol);
+    if (!met.emplace(book, alias != aliases.end() ? alias->second : symbol).second) continue;
+    trades.push_back({book, symbol, trade->second.second});
+  }
+  std::ranges::reverse(trades);
+  return trades;
+}
+
+void WaitingTrades::require_whole() const {
+  if (failure_) std::rethrow_exception(failure_);
+  if (!trimmed(lines_.rest()).empty()) {
+    throw Error("left out the last line, which has no end and may be cut short");
+  }
+}
+
+}  // namespace comove::cli
