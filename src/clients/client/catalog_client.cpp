@@ -43,6 +43,7 @@ void CatalogClient::follow(std::size_t rank) {
   wire::CatalogMessage message;
   message.mutable_follow()->mutable_prefixes()->Add(prefixes_.begin(), prefixes_.end());
   message.mutable_follow()->set_wants_seals(on_seal_ != nullptr);
+  message.mutable_follow()->set_takes_pieces(true);
   // A lone gateway may have lost its end since the last link, and given revisions anew.
   if (dialers_.keepers() == 1) is_doubted_ = true;
   if (!is_doubted_) {
@@ -53,13 +54,19 @@ void CatalogClient::follow(std::size_t rank) {
   dialers_[rank].send(wire::encode(message));
 }
 
-void CatalogClient::receive(std::size_t rank, const wire::CatalogMessage& message) {
+void CatalogClient::receive(std::size_t rank, wire::CatalogMessage message) {
   const std::string before = std::exchange(history_, dialers_.history());
   if (!before.empty() && before != history_) {
     is_doubted_ = true;
     for (std::size_t each = 0; each < gateways_.size(); ++each) follow(each);
   }
   gateways_[rank].probe = std::max(gateways_[rank].probe, message.probe());
+  auto& pieces = *gateways_[rank].pieces.mutable_entries();
+  if (message.has_piece()) {
+    if (message.piece().is_whole()) pieces.Clear();
+    for (auto& entry : *message.mutable_piece()->mutable_entries()) pieces.Add(std::move(entry));
+  }
+  if (message.update().has_pieces()) message.mutable_update()->mutable_entries()->Swap(&pieces);
   if (message.has_update()) receive(rank, message.update());
   if (message.has_news()) receive(rank, message.news());
   settle();

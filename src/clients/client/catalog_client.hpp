@@ -65,6 +65,7 @@ class CatalogClient {
     std::uint64_t probe = 0;     ///< The newest that it has sent back.
     std::uint64_t log = 0;
     bool owes_greeting = false;
+    wire::CatalogUpdate pieces;
   };
 
   /// A change, or else a confirmation.
@@ -81,7 +82,7 @@ class CatalogClient {
 
   Dialer::Handlers add_gateway(std::size_t rank);
   void follow(std::size_t rank);
-  void receive(std::size_t rank, const wire::CatalogMessage& message);
+  void receive(std::size_t rank, wire::CatalogMessage message);
   void receive(std::size_t rank, const wire::CatalogUpdate& update);
   void receive(std::size_t rank, const wire::CatalogNews& news);
   void take(const wire::CatalogUpdate& update);

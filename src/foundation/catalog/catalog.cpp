@@ -221,11 +221,24 @@ wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const 
   wire::CatalogUpdate update;
   update.set_revision(revision_);
   update.set_is_whole(true);
-  for (const auto& [key, entry] : entries_) {
-    if (starts_with_any(key, prefixes)) *update.add_entries() = entry;
-  }
+  add_entries(prefixes, {}, SIZE_MAX, update);
   update.mutable_outcomes()->Add(outcomes_.begin(), outcomes_.end());
   return update;
+}
+
+bool Catalog::add_entries(std::span<const std::string> prefixes, std::string_view after,
+                          std::size_t most_bytes, wire::CatalogUpdate& update) const {
+  const std::set<std::string_view> sorted(prefixes.begin(), prefixes.end());
+  std::size_t bytes = 0;
+  for (const std::string_view prefix : sorted) {
+    auto it = prefix > after ? entries_.lower_bound(prefix) : entries_.upper_bound(after);
+    for (; it != entries_.end() && it->first.starts_with(prefix); ++it) {
+      if (bytes >= most_bytes) return false;
+      bytes += bytes_of(*update.add_entries() = it->second);
+      after = it->first;
+    }
+  }
+  return true;
 }
 
 const wire::CatalogEntry* Catalog::find(std::string_view key) const {

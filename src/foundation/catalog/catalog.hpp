@@ -68,6 +68,10 @@ class Catalog {
 
   /// A whole update with the entries that start with one of these.
   wire::CatalogUpdate whole(std::span<const std::string> prefixes) const;
+  /// Adds such entries that follow the key `after`, until they have so many bytes. Returns whether
+  /// that was all.
+  bool add_entries(std::span<const std::string> prefixes, std::string_view after,
+                   std::size_t most_bytes, wire::CatalogUpdate& update) const;
 
   std::uint64_t revision() const { return revision_; }
   /// Null if there is none. An entry may be there after its `expires_ns`.

@@ -294,6 +294,53 @@ TEST(Catalog, AChangeIsMadeOnceThoughItsOutcomeWasLostWithTheLinks) {
   EXPECT_EQ(client.copy().revision(), before + 1);
 }
 
+class LargeCopies : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(LargeCopies, ComeInPiecesAndLackNoChangeThatIsMadeMeanwhile) {
+  Rig rig(GetParam());
+  sim::World& world = rig.world;
+  const std::vector<std::string> prefixes{"rule/", "fired/", "fired/1"};
+  const auto open = [&](const std::string& host) -> auto& {
+    return rig.start<CatalogClient>(host, world.machine(host), rig.cluster, host, prefixes,
+                                    CatalogClient::OnChange{});
+  };
+  CatalogClient& writer = open("writer");
+  std::vector<Handle> tries;
+  const auto scribble = [&] {
+    const char* kind = std::array{"rule", "fired", "inbox"}.at(world.random().below(3));
+    wire::CatalogChange change = write(fmt::format("{}/{}", kind, world.random().below(100)),
+                                       std::string(world.random().below(60'000), 'x'));
+    change.mutable_writes(0)->set_removed(world.random().chance(0.1));
+    tries.push_back(writer.change(change, [](const auto&) {}));
+    world.run_for(1ms);
+  };
+  make(rig, writer, "");
+  for (int round = 0; round < 300; ++round) scribble();
+  std::size_t largest = 0;
+  world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    if (to == "late") largest = std::max(largest, message.catalog().size());
+    return true;
+  };
+  const CatalogClient& late = open("late");
+  for (int round = 0; round < 100; ++round) {
+    scribble();
+    if (world.random().chance(0.03)) world.network().reset_connections("late");
+  }
+  world.run_for(3s);
+  world.network().inspector = nullptr;
+  ASSERT_GT(writer.copy().bytes(), 10 * CatalogService::kPieceBytes);
+  EXPECT_LT(largest, 5 * CatalogService::kPieceBytes);
+  const auto entries_of = [&](const CatalogClient& client) {
+    std::string all;
+    for (const auto& [key, entry] : client.copy().starting_with(""))
+      all += entry.SerializeAsString();
+    return all;
+  };
+  EXPECT_TRUE(entries_of(late) == entries_of(writer));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, LargeCopies, sim::seeds(4));
+
 TEST(Catalog, ACopySharesItsEntriesUntilOneIsChanged) {
   Catalog catalog;
   catalog.apply(write("a", "old"), {});

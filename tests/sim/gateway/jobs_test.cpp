@@ -1,5 +1,6 @@
 #include "http/jobs.hpp"
 
+#include "catalog/messages.hpp"
 #include "risk/checking/rules.hpp"
 #include "sim/gateway/firm.hpp"
 #include "sim/world/seeds.hpp"
@@ -116,6 +117,43 @@ TEST_P(GivenUp, ARequestUndoesNoLaterOne) { EXPECT_EQ(count_undoings(GetParam(),
 INSTANTIATE_TEST_SUITE_P(Seed, GivenUp, sim::seeds(3));
 
 TEST(JobsSabotage, ARequestWithoutASeenRevisionIsCaught) { EXPECT_GT(count_undoings(1, false), 0); }
+
+TEST(Jobs, AChangeThatTheLogKeptWaitingUndoesNoLaterOneThoughItsCallerSeemsToWait) {
+  Office office(1);
+  ASSERT_EQ(office.ask(office.first, {office.ann}), Status::no_content);
+  office.world.network().inspector = [](const std::string& from, auto&, wire::Message& message) {
+    return from != "first" || !message.has_catalog() ||
+           !wire::catalog_message(message).has_change();
+  };
+  const auto overtaken = office.first.send({office.ann, KeyKind::kBook, "b"});
+  const auto alone = office.first.send({office.ann, KeyKind::kBook, "c"});
+  office.world.run_for(Jobs::kLongStall);
+  ASSERT_EQ(office.ask(office.second, {office.ann, KeyKind::kBook, "b", Verb::delete_}),
+            Status::no_content);
+  office.world.network().inspector = nullptr;
+  office.world.run_for(4s);
+  EXPECT_EQ(*overtaken, Status::service_unavailable);
+  EXPECT_EQ(office.second.catalog.copy().find("book/b@token:ann"), nullptr);
+  EXPECT_EQ(*alone, Status::no_content);
+}
+
+TEST(Jobs, AChangeThatKeepsMeetingConflictsIsSentEverMoreRarely) {
+  Office office(1);
+  Desk& desk = office.first;
+  const users::Caller who = desk.registry.identify(office.ann).caller;
+  const std::uint64_t before = desk.catalog.copy().revision();
+  std::optional<Status> status;
+  desk.jobs.change(
+      {who, [&](const http::Response& it) { status = it.result(); }, [] { return true; }},
+      {http::Request{Verb::put, "/", 11}, who, KeyKind::kBook, "a"}, [] {
+        Jobs::Commit commit = Jobs::as_it_is(http::no_content());
+        commit.change.add_conditions()->set_revision(1);
+        return commit;
+      });
+  office.world.run_for(Jobs::kPatience + 1s);
+  EXPECT_EQ(status, Status::service_unavailable);
+  EXPECT_LT(desk.catalog.copy().revision() - before, 60);
+}
 
 TEST(Jobs, AChangeWhoseCallerHasHungUpIsNotMade) {
   Office office(1);

@@ -12,6 +12,8 @@ namespace {
 /// Callers repeat their changes meanwhile, and a new link finds whoever leads by then.
 constexpr Duration kLinkLife = 2s;
 constexpr std::size_t kNewsBytes = 1 << 20;
+constexpr Duration kPiecePeriod = 1ms;
+constexpr std::size_t kMostUnreadPieces = 8;
 
 std::string part_of(const wire::CatalogUpdate& update, std::span<const std::string> prefixes) {
   wire::CatalogUpdate part;
@@ -45,7 +47,7 @@ void CatalogService::receive(Caller& caller, const wire::CatalogMessage& message
     follow(caller, message.follow());
   } else if (message.has_change()) {
     take(caller, message);
-  } else if (message.has_probe() && caller.greeted && handlers_.is_current()) {
+  } else if (message.has_probe() && caller.greeted && !caller.transfer && handlers_.is_current()) {
     tell(caller);
     if (caller.greeted) caller.link->send(wire::encode(message));
   }
@@ -61,6 +63,8 @@ void CatalogService::follow(Caller& caller, const wire::CatalogFollow& request) 
                               Audience{{request.prefixes().begin(), request.prefixes().end()}});
   caller.waiting = request;
   caller.greeted = false;
+  caller.transfer.reset();
+  caller.takes_pieces = request.takes_pieces();
   caller.wants_seals = request.wants_seals();
   greet(caller);
 }
@@ -127,7 +131,7 @@ void CatalogService::tell_by(Instant time) {
 void CatalogService::tell_those_due() {
   const Instant now = env_.now();
   for (Caller& caller : callers_) {
-    if (!caller.greeted) continue;
+    if (!caller.greeted || caller.transfer) continue;
     const bool has_entries = caller.untold_bytes > 0;
     const Instant due =
         has_entries ? caller.told_entries_at + kEntriesPeriod : caller.told_at + kRevisionPeriod;
@@ -154,9 +158,9 @@ void CatalogService::tell(Caller& caller) {
   if (news.after() == committed_.revision() && news.outcomes().empty() && !lacks_seal(caller)) {
     return;
   }
-  if (caller.link->backlog_bytes() > std::max(kMaxBacklogBytes, 2 * committed_.bytes())) {
-    return fall_behind(caller);
-  }
+  const std::size_t unread = caller.transfer ? caller.untold_bytes : caller.link->backlog_bytes();
+  if (unread > std::max(kMaxBacklogBytes, 2 * committed_.bytes())) return fall_behind(caller);
+  if (caller.transfer) return;
   news.set_log(log_.identity());
   news.set_revision(committed_.revision());
   caller.told_sealed = handlers_.sealed();
@@ -174,6 +178,7 @@ void CatalogService::restart() {
 }
 
 void CatalogService::fall_behind(Caller& caller) {
+  caller.transfer.reset();
   if (std::exchange(caller.greeted, false)) caller.waiting.emplace();
 }
 
@@ -186,19 +191,57 @@ void CatalogService::greet(Caller& caller) {
   if (!caller.waiting || caller.link->backlog_bytes() > 0 || !handlers_.is_current()) return;
   wire::CatalogMessage message;
   wire::CatalogUpdate& update = *message.mutable_update();
+  const std::vector<std::string>& prefixes = caller.audience->prefixes;
   if (caller.waiting->log() != log_.identity() ||
       caller.waiting->revision() < committed_.revision()) {
-    update = committed_.whole(caller.audience->prefixes);
+    wire::CatalogUpdate first;
+    if (caller.takes_pieces && !committed_.add_entries(prefixes, {}, kPieceBytes, first)) {
+      caller.transfer.emplace(Transfer{committed_});
+      send_pieces_soon();
+    } else {
+      update = committed_.whole(prefixes);
+    }
   }
   update.set_revision(committed_.revision());
   update.set_log(log_.identity());
-  caller.link->send(wire::encode(message));
+  if (!caller.transfer) caller.link->send(wire::encode(message));
   caller.waiting.reset();
   caller.greeted = true;
   caller.told_sealed = {};
   caller.untold = {};
   caller.untold.set_after(committed_.revision());
   caller.untold_bytes = 0;
+}
+
+void CatalogService::send_pieces_soon() {
+  if (transferring_) return;
+  transferring_ = env_.after(kPiecePeriod, [this] {
+    transferring_.reset();
+    for (Caller& caller : callers_) {
+      send_piece(caller);
+      if (caller.transfer) send_pieces_soon();
+    }
+  });
+}
+
+void CatalogService::send_piece(Caller& caller) {
+  if (!caller.transfer || caller.link->backlog_bytes() > kMostUnreadPieces * kPieceBytes) return;
+  auto& [catalog, last_key] = *caller.transfer;
+  wire::CatalogMessage message;
+  wire::CatalogUpdate& piece = *message.mutable_piece();
+  piece.set_is_whole(last_key.empty());
+  const bool is_last = catalog.add_entries(caller.audience->prefixes, last_key, kPieceBytes, piece);
+  caller.link->send(wire::encode(message));
+  if (!is_last) {
+    last_key = piece.entries().rbegin()->key();
+    return;
+  }
+  wire::CatalogUpdate& update = *message.mutable_update() = catalog.whole({});
+  update.set_has_pieces(true);
+  update.set_log(log_.identity());
+  caller.link->send(wire::encode(message));
+  caller.transfer.reset();
+  tell(caller);
 }
 
 }  // namespace comove

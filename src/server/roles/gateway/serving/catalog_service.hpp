@@ -27,6 +27,8 @@ class CatalogService {
   static constexpr Duration kEntriesPeriod = 10ms;
   /// And this often, that only entries which it does not follow have changed.
   static constexpr Duration kRevisionPeriod = 100ms;
+  /// A larger copy goes in pieces, so that it never holds up the loop.
+  static constexpr std::size_t kPieceBytes = 256 << 10;
 
   struct Handlers {
     /// Logs the change, or returns false if this gateway does not lead.
@@ -70,12 +72,21 @@ class CatalogService {
     std::optional<std::string> part;
   };
 
+  /// A whole copy that is on its way.
+  struct Transfer {
+    Catalog catalog;
+    std::string last_key;
+  };
+
   struct Caller {
     std::unique_ptr<Link> link;
     std::shared_ptr<Audience> audience;
     /// What it has, from its Follow until it is greeted.
     std::optional<wire::CatalogFollow> waiting;
     bool greeted = false;
+    /// Its news waits for the end of this.
+    std::optional<Transfer> transfer;
+    bool takes_pieces = false;
     bool wants_seals = false;
     Version told_sealed;
     wire::CatalogNews untold;
@@ -90,6 +101,8 @@ class CatalogService {
   void follow(Caller& caller, const wire::CatalogFollow& request);
   void take(Caller& caller, const wire::CatalogMessage& message);
   void greet(Caller& caller);
+  void send_pieces_soon();
+  void send_piece(Caller& caller);
   bool lacks_seal(const Caller& caller) const;
   void tell(Caller& caller);
   void tell_those_due();
@@ -104,6 +117,7 @@ class CatalogService {
   std::list<Caller> callers_;
   Handle telling_;
   Instant telling_at_;
+  Handle transferring_;
   std::unique_ptr<Dialer> leader_;
   Handle hang_up_;
 };
