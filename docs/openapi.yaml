@@ -562,6 +562,7 @@ paths:
       summary: Replace some positions of many books, all or none
       parameters:
         - $ref: "#/components/parameters/cluster"
+        - $ref: "#/components/parameters/seen_revision"
       requestBody:
         required: true
         content:
