@@ -32,7 +32,8 @@ A change that trades have voided writes `fence/hold/ID`. Publishers keep other t
 The change removes the hold, which otherwise lapses after 3 s. A caller with `Seen-Revision` gets the hold with its second 412, so that one stale request pauses nobody.
 Batches can now void each other, so a batch holds its contested books too, at its third conflict.
 
-Each repeat after a conflict waits twice as long, from 4 ms to half a second, with jitter. In a pool, the batches that caused the conflict sit out, and the rest go on.
+Each repeat after a conflict waits twice as long, from 4 ms to half a second, with jitter. In a pool, the batches that caused the conflict sit out, and the rest go next by themselves.
+At first they went with whatever had come meanwhile, so one user's endless clashes could have starved the others.
 
 ## Cost
 

@@ -191,7 +191,9 @@ void Jobs::refuse_as_overtaken(Ref job, const Commit& commit, std::uint64_t seen
   const auto [last, is_first] = overtaken_at_.try_emplace(call.key, env_.now());
   const bool is_repeat = !is_first && env_.now() < last->second + kRepeatTime;
   last->second = env_.now();
-  after_holding(job, is_repeat && commit.hold ? commit.hold(seen) : wire::CatalogChange{},
+  after_holding(job,
+                is_repeat && commit.clashes && commit.clashes(seen) ? commit.hold(seen)
+                                                                    : wire::CatalogChange{},
                 [this, job] { finish(job, overtaken()); });
 }
 
@@ -228,10 +230,15 @@ void Jobs::drain() {
   Members members;
   // Of two that set one thing, the later must come last.
   std::ranges::stable_sort(pool_, {}, [](Ref job) { return job->came_at; });
+  // The blameless go by themselves, or newcomers could void them for ever.
+  const auto others =
+      std::ranges::stable_partition(pool_, [](Ref job) { return job->is_blameless; });
+  const std::size_t blameless = pool_.size() - others.size();
   bool is_full = false;
-  for (auto left = pool_.size(); left > 0 && !is_full; --left) {
+  for (auto left = blameless > 0 ? blameless : pool_.size(); left > 0 && !is_full; --left) {
     const Ref job = pool_.front();
     pool_.pop_front();
+    job->is_blameless = false;
     std::optional<Commit> commit = draw_up(job);
     if (!commit) continue;
     // A large one goes alone, so that it alone can be too large.
@@ -246,10 +253,10 @@ void Jobs::drain() {
   }
   draining_.reset();
   if (members.empty()) return drain_soon();
-  drain_at_ = env_.now() + (is_full ? 0s : kPoolPeriod);
-  draining_ = send(pooled.finish(env_, registry_), std::move(members), [this](bool is_void) {
-    pool_conflicts_ = is_void ? pool_conflicts_ + 1 : 0;
-    if (is_void) drain_at_ = env_.now() + pause_after(pool_conflicts_ - 1);
+  drain_at_ = env_.now() + (is_full || blameless > 0 ? 0s : kPoolPeriod);
+  draining_ = send(pooled.finish(env_, registry_), std::move(members), [this](bool must_pause) {
+    pool_conflicts_ = must_pause ? pool_conflicts_ + 1 : 0;
+    if (must_pause) drain_at_ = env_.now() + pause_after(pool_conflicts_ - 1);
     draining_.reset();
     drain_soon();
   });
@@ -259,11 +266,13 @@ Handle Jobs::send(wire::CatalogChange change, Members members, std::function<voi
   auto done = [this, members = std::move(members), next = std::move(next), since = env_.now(),
                drawn_in = catalog_.copy().revision()](const wire::CatalogOutcome& outcome) {
     note_wait(since);
-    const bool is_void = outcome.verdict() == wire::CatalogOutcome::CONFLICT;
-    for (const auto& [job, commit] : members) {
-      is_void ? repeat(job, commit, drawn_in) : finish(job, answer_to(*job, commit, outcome));
+    bool must_pause = false;
+    if (outcome.verdict() == wire::CatalogOutcome::CONFLICT) {
+      must_pause = !repeat(members, drawn_in);
+    } else {
+      for (const auto& [job, commit] : members) finish(job, answer_to(*job, commit, outcome));
     }
-    if (next) next(is_void);
+    if (next) next(must_pause);
   };
   return catalog_.change(std::move(change), std::move(done));
 }
@@ -272,12 +281,31 @@ void Jobs::note_wait(Instant since) {
   if (env_.now() >= since + kLongStall) stalled_until_ = env_.now();
 }
 
-void Jobs::repeat(Ref job, const Commit& commit, std::uint64_t drawn_in) {
-  // The pool waits as a whole. Those that may have voided it wait longer, and let the rest pass.
-  if (job->is_pooled && !(commit.undoes && commit.undoes(drawn_in))) return make_ready(job);
+bool Jobs::repeat(const Members& members, std::uint64_t drawn_in) {
+  // A batch more often meets another just once.
+  constexpr int kConflictsBeforeABatchHolds = 2;
+  std::vector<Ref> rest;
+  for (const auto& [job, commit] : members) {
+    const bool clashes = commit.clashes && commit.clashes(drawn_in);
+    if (job->is_pooled && !clashes) {
+      rest.push_back(job);
+      continue;
+    }
+    const bool holds =
+        clashes && (!job->is_pooled || job->conflicts >= kConflictsBeforeABatchHolds);
+    repeat_later(job, holds ? commit.hold(drawn_in) : wire::CatalogChange{});
+  }
+  const bool has_clashed = rest.size() < members.size();
+  for (const Ref job : rest) {
+    job->is_blameless = has_clashed;
+    drain_at_ = env_.now();
+    make_ready(job);
+  }
+  return has_clashed;
+}
+
+void Jobs::repeat_later(Ref job, wire::CatalogChange hold) {
   ++job->conflicts;
-  const bool may_hold = commit.hold && (!job->is_pooled || job->conflicts > 2);
-  wire::CatalogChange hold = may_hold ? commit.hold(drawn_in) : wire::CatalogChange{};
   // Trades wait for as long as a holder does.
   const Duration pause = pause_after(job->conflicts - (hold.writes().empty() ? 0 : 1));
   after_holding(job, std::move(hold), [this, job, pause] {

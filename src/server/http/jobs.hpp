@@ -65,10 +65,12 @@ class Jobs {
     std::function<Response(const wire::CatalogEntry& stamp)> answer;
     /// Of a pooled change: the things that `what` was done to. One caller's share a line.
     std::vector<std::string> things;
-    /// These are for what trades can change without failing a condition. The first says whether it
-    /// would undo anything later than that revision. The second gives a change that holds back such
-    /// trades as have got in its way since then, if any have.
+    /// The rest is for what trades can change without failing a condition. Whether it would undo
+    /// anything later than that revision.
     std::function<bool(std::uint64_t revision)> undoes;
+    /// Whether anything later than that has got in its way.
+    std::function<bool(std::uint64_t revision)> clashes;
+    /// If so, the change that holds such trades back. It may write nothing.
     std::function<wire::CatalogChange(std::uint64_t revision)> hold;
   };
   using Step = std::variant<Wait, HandedOn, Response, Commit>;
@@ -113,6 +115,8 @@ class Jobs {
     /// The copy's revision as it came.
     std::uint64_t known = 0;
     int conflicts = 0;
+    /// Another job has voided its pool.
+    bool is_blameless = false;
     /// Jobs with the same one run in order. It is empty until this one is among them.
     std::string turn;
     /// Its own change or hold, or its wait after a conflict.
@@ -139,11 +143,14 @@ class Jobs {
   void commit(Ref job);
   void drain_soon();
   void drain();
-  /// Concludes the members once the log has decided their change, and then calls `next`, if any.
+  /// Concludes the members once the log has decided their change. Then it tells `next`, if any,
+  /// whether that has met a conflict which is no member's own.
   [[nodiscard]] Handle send(wire::CatalogChange change, Members members,
-                            std::function<void(bool is_void)> next = {});
+                            std::function<void(bool)> next = {});
   void note_wait(Instant since);
-  void repeat(Ref job, const Commit& commit, std::uint64_t drawn_in);
+  /// Returns whether any has clashed.
+  bool repeat(const Members& members, std::uint64_t drawn_in);
+  void repeat_later(Ref job, wire::CatalogChange hold);
   Duration pause_after(int conflicts);
   static Response answer_to(const Job& job, const Commit& commit,
                             const wire::CatalogOutcome& outcome);

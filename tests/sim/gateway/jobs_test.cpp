@@ -155,6 +155,34 @@ TEST(Jobs, AChangeThatKeepsMeetingConflictsIsSentEverMoreRarely) {
   EXPECT_LT(desk.catalog.copy().revision() - before, 60);
 }
 
+TEST(Jobs, PooledChangesThatAlwaysClashStarveNoOther) {
+  Office office(1);
+  Desk& desk = office.first;
+  std::optional<Status> bobs;
+  const auto send = [&](const std::string& token, bool clashes) {
+    const users::Caller who = desk.registry.identify(token).caller;
+    const auto respond = [&bobs, clashes](const http::Response& it) {
+      if (!clashes) bobs = it.result();
+    };
+    const auto attempt = [clashes] {
+      Jobs::Commit commit = Jobs::as_it_is(http::no_content());
+      if (clashes) commit.change.add_conditions()->set_revision(1);
+      commit.clashes = [clashes](std::uint64_t) { return clashes; };
+      commit.hold = [](std::uint64_t) { return wire::CatalogChange{}; };
+      return commit;
+    };
+    desk.jobs.pool({who, respond, [] { return true; }},
+                   {http::Request{Verb::patch, "/", 11}, who, KeyKind::kTradeStream, "s"}, attempt,
+                   false);
+  };
+  for (int round = 0; round < 1000; ++round) {
+    send(office.ann, true);
+    if (round == 100) send(office.bob, false);
+    office.world.run_for(200us);
+  }
+  EXPECT_EQ(bobs, Status::no_content);
+}
+
 TEST(Jobs, AChangeWhoseCallerHasHungUpIsNotMade) {
   Office office(1);
   EXPECT_EQ(office.ask(office.first, {.token = office.ann, .is_waiting = [] { return false; }}),

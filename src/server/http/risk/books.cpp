@@ -197,12 +197,14 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
       return !own || own->has_any_of(*trade.positions);
     });
   };
-  commit.hold = [this, &books, call](std::uint64_t revision) {
+  commit.clashes = [&books, id = call.id](std::uint64_t revision) {
+    const risk::HeadPtr head = books.head_of(id);
+    return head && (!books.trades_after(id, revision).empty() ||
+                    (head->book.through() != 0 && head->revision > revision));
+  };
+  commit.hold = [this, &books, call](std::uint64_t /*revision*/) {
     wire::CatalogChange change;
-    const risk::HeadPtr head = books.head_of(call.id);
-    const bool is_traded = head && (!books.trades_after(call.id, revision).empty() ||
-                                    (head->book.through() != 0 && head->revision > revision));
-    if (is_traded && call.preconditions.hold(books.revision_of(*head))) {
+    if (call.preconditions.hold(books.revision_of(*books.head_of(call.id)))) {
       risk::hold(call.id, call.key, catalog(), registry_.now(), change);
     }
     return change;

@@ -79,6 +79,8 @@ class RiskApi {
   std::optional<Step> make_sure_of_room(const risk::HeadPtr& head, wire::Trades::OfBook& trades);
   /// Whether they would undo anything later than that revision.
   bool undoes(const wire::Trades::OfBook& trades, std::uint64_t revision);
+  /// Whether a leader finds them late, if they have seen only that revision.
+  bool clashes(const wire::Trades::OfBook& trades, std::uint64_t revision);
 
   struct GainRequest;
   Step answer_gains(const std::shared_ptr<GainRequest>& request, const history::Reply& reply);

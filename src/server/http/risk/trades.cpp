@@ -143,11 +143,14 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
   commit.undoes = [this, trades](std::uint64_t revision) {
     return std::ranges::any_of(trades->books(), [&](auto& it) { return undoes(it, revision); });
   };
+  commit.clashes = [this, trades](std::uint64_t revision) {
+    return std::ranges::any_of(trades->books(), [&](auto& it) { return clashes(it, revision); });
+  };
   commit.hold = [this, trades, key = call.key](std::uint64_t revision) {
     wire::CatalogChange change;
     for (const wire::Trades::OfBook& own : trades->books()) {
       if (change.writes_size() == kMostHeld) break;
-      if (undoes(own, revision)) risk::hold(own.book(), key, catalog(), registry_.now(), change);
+      if (clashes(own, revision)) risk::hold(own.book(), key, catalog(), registry_.now(), change);
     }
     return change;
   };
@@ -161,6 +164,16 @@ bool RiskApi::undoes(const wire::Trades::OfBook& trades, std::uint64_t revision)
   risk::Traded own;
   own.add(trades.positions());
   return std::ranges::any_of(later, [&](const auto& it) { return own.has_any_of(*it.positions); });
+}
+
+bool RiskApi::clashes(const wire::Trades::OfBook& trades, std::uint64_t revision) {
+  const wire::CatalogEntry* hold = catalog().find(risk::kHoldPrefix + trades.book());
+  std::size_t bytes = 0;
+  for (const risk::Trade& trade : service_.books().trades_after(trades.book(), revision)) {
+    bytes += risk::bytes_of(*trade.positions);
+  }
+  return (hold != nullptr && hold->revision() > revision) ||
+         (trades.has_room() && bytes > trades.room()) || undoes(trades, revision);
 }
 
 std::optional<Jobs::Step> RiskApi::prepare(const Call& call, const risk::HeadPtr& head,
