@@ -6,14 +6,18 @@
 #include <arrow/io/file.h>
 #include <arrow/table_builder.h>
 #include <arrow/util/decimal.h>
+#include <arrow/util/key_value_metadata.h>
 #include <parquet/arrow/writer.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <tuple>
 
 #include "base/csv.hpp"
 #include "files/bytes/csv.hpp"
+#include "files/output_file.hpp"
 #include "files/parquet/outcome.hpp"
+#include "files/parquet/table_shape.hpp"
 #include "files/read/price_text.hpp"
 
 namespace comove {
@@ -58,8 +62,9 @@ arrow::Status append(arrow::ArrayBuilder& column, arrow::Type::type type, std::s
 class ParquetFile final : public TableFile {
  public:
   explicit ParquetFile(const std::filesystem::path& path)
-      : failure_(path.string() + ": cannot be written"),
-        file_(take(arrow::io::FileOutputStream::Open(path.string()), failure_)) {}
+      : output_(path),
+        failure_(output_.failure()),
+        file_(take(arrow::io::FileOutputStream::Open(dup(output_.descriptor())), failure_)) {}
 
   // Arrow's writer would otherwise end the file as it goes.
   ~ParquetFile() override { std::ignore = file_->Close(); }
@@ -83,6 +88,7 @@ class ParquetFile final : public TableFile {
     flush();
     check(writer_->Close(), failure_);
     check(file_->Close(), failure_);
+    output_.publish();
   }
 
  private:
@@ -92,7 +98,8 @@ class ParquetFile final : public TableFile {
       fields.push_back(arrow::field(std::string(heading), type_of(heading)));
       types_.push_back(fields.back()->type()->id());
     }
-    const auto schema = arrow::schema(fields);
+    const auto schema = arrow::schema(
+        fields, arrow::key_value_metadata({std::string(parquet_files::kOwnMark)}, {"1"}));
     parquet::WriterProperties::Builder stored;
     stored.compression(arrow::Compression::ZSTD)->enable_page_checksum();
     const auto typed = parquet::ArrowWriterProperties::Builder().store_schema()->build();
@@ -104,6 +111,7 @@ class ParquetFile final : public TableFile {
 
   void flush() { check(writer_->WriteRecordBatch(*take(batch_->Flush(), failure_)), failure_); }
 
+  OutputFile output_;
   std::string failure_;
   std::shared_ptr<arrow::io::FileOutputStream> file_;
   std::unique_ptr<parquet::arrow::FileWriter> writer_;
