@@ -114,8 +114,11 @@ def test_a_publisher_that_has_just_started_does_not_go_by_the_window(tmp_path):
         assert ask(cluster, "PUT", "/v1/books/alpha", {"positions": {"S000": 1e6}})[0] == 201
         rule = {"when": "pnl", "deviations": 0.1, "steps": 7}
         assert ask(cluster, "PUT", "/v1/rules/losing", rule)[0] == 201
-        for pid in publishers:
-            os.kill(pid, signal.SIGKILL)
+        # The next ones start with results to check, and have yet to read the earlier days.
+        for way in signal.SIGSTOP, signal.SIGKILL:
+            for pid in publishers:
+                os.kill(pid, way)
+            time.sleep(2)
         cluster.run("status", "--wait", 60, "--expect", "up")
         wait_for(cluster.latest)
         alerts = wait_for(lambda: [it for it in get(cluster, "/v1/alerts")["alerts"]
