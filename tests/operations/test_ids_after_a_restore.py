@@ -45,3 +45,28 @@ def test_a_new_group_gets_an_unused_id_and_an_old_one_keeps_its_own(tmp_path: Pa
         for [old], [_, gone], [kept, new] in zip(backed_up, lost, ids_after(400, OLD, NEW)):
             assert kept == old
             assert new > gone + 1000
+
+
+def test_a_lost_list_that_is_made_again_before_the_feed_resumes_gets_unused_ids(
+        tmp_path: Path) -> None:
+    with PlannedCluster(tmp_path / "cluster") as cluster:
+        token = create_token(cluster, "ann", "--user", "ann", "--rights", "read,create")
+        returns = noise(400, 30)
+        link(returns, OLD, 0.9)
+        cluster.run("feed", write_quotes(tmp_path / "all.csv", prices_of(returns)))
+
+        def id_in_new_list() -> int:
+            body = {"symbols": names_of(30)}
+            assert answer(cluster, "PUT", "/v1/views/all", token, body).status < 300
+            path = f"/v1/results/{START + 400}?view=all"
+            result = wait_for(
+                lambda: (got := answer(cluster, "GET", path, token)).status == 200 and got)
+            return json.loads(result.body)["groups"][0]["id"]
+
+        back_up(cluster)
+        lost = id_in_new_list()
+        put_back(cluster, 1)
+        cluster.found()
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        cluster.run("tokens", "reinstate", "--all")
+        assert id_in_new_list() > lost + 1000

@@ -192,6 +192,24 @@ TEST_F(Books, StayWithinTheirBudgetAndForgetOnlyDroppedViews) {
   for (const auto& [name, list] : book.definitions()) ASSERT_EQ(book.chain(name).last(), 100);
 }
 
+TEST_F(Books, SayWhichIdsAChangeWouldHaveThemForget) {
+  wire::CatalogChange change;
+  change.add_writes()->set_key(lists::kViewPrefix + "new");
+  for (std::size_t i = 0; i < ListTable::kMaxChains; ++i) {
+    ASSERT_EQ(book.highest_id_forgotten_by(change), 0);
+    const std::string name = fmt::format("{:05}", i);
+    define(name);
+    wire::ListResult result = proposal(name, 100);
+    result.set_next_group_id(50 + i);
+    commit(result);
+    define(name, 0, true);
+  }
+  EXPECT_EQ(book.highest_id_forgotten_by(change), 50);
+  define("new");
+  EXPECT_EQ(book.chain("00000").next_group_id(), 0);
+  EXPECT_EQ(book.highest_id_forgotten_by(change), 51);
+}
+
 std::string gaps_of(const wire::Result& result) {
   std::string text;
   for (const wire::Gap& gap : result.gaps()) {

@@ -3,55 +3,75 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "catalog/active_format.hpp"
 #include "wire/group_ids.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
 
-/// Its value is the first id, a space, and the identity of the log that has set that.
+/// Its value is the floor, a space, and the identity of the last restored log that has raised it.
 const std::string kKey = prefix_of(KeyKind::kGroupIds);
-/// No view gives ids faster, even while it works through a file.
-constexpr Duration kTimeOfAnId = 1ms;
+/// Seals may come at once for as many ids as this time allows.
+constexpr Duration kBurst = 50ms;
 
-std::uint64_t highest_id(const Ledger& ledger) {
-  std::uint64_t highest = std::max(first_group_id(ledger.catalog()), ledger.lists().highest_id());
+/// No view has come to this id by `now`, in any log that has gone on from the ledger.
+std::uint64_t id_beyond_reach(const Ledger& ledger, UnixNanos now) {
+  const wire::CatalogEntry* format = ledger.catalog().find(kFormatKey);
+  const std::int64_t founded_ns = format == nullptr ? 0 : format->written_ns();
+  const auto reach = [&](std::uint64_t next_id, std::int64_t sealed_at_ns) {
+    const Duration since = now - to_time(sealed_at_ns != 0 ? sealed_at_ns : founded_ns);
+    return std::max(next_id, ledger.lists().first_id()) +
+           (std::max(since, Duration{}) + kBurst) / GroupIds::kTimeOfAnId;
+  };
+  // Versions that await their results count too.
+  std::uint64_t highest = reach(ledger.lists().highest_id(), ledger.lists().opened_at_ns());
   for (const auto& [name, view] : ledger.results().views()) {
     const ResultTable::Shared& last = view.early.empty() ? view.last_final : view.early.back();
-    if (last) highest = std::max(highest, last->next_group_id());
+    if (!last) continue;
+    const bool is_in_force = wire::find_view(ledger.settings(), name) != nullptr;
+    highest = std::max(highest,
+                       reach(last->next_group_id(),
+                             is_in_force ? last->sealed_at_ns() : ledger.lists().opened_at_ns()));
   }
   return highest;
 }
 
-}  // namespace
-
-std::optional<wire::CatalogChange> skip_lost_group_ids(const Ledger& ledger,
-                                                       wire::LogIdentity restored, UnixNanos now) {
-  const std::string identity = wire::format_identity(restored);
-  const wire::CatalogEntry* last = ledger.catalog().find(kKey);
-  if (last != nullptr && last->value().ends_with(identity)) return std::nullopt;
-  const wire::CatalogEntry* format = ledger.catalog().find(kFormatKey);
-  const UnixNanos lost_from =
-      to_time(ledger.sealed() != Version{} || format == nullptr ? ledger.lists().sealed_at_ns()
-                                                                : format->written_ns());
-  const std::uint64_t lost = std::max<std::int64_t>((now - lost_from) / kTimeOfAnId, 0);
-  const std::uint64_t block = (highest_id(ledger) + lost) / wire::kGroupIdBlock + 1;
+wire::CatalogChange floor_above(std::uint64_t id, std::string_view identity, const Ledger& ledger) {
   wire::CatalogChange change;
   change.set_seen(ledger.catalog().revision());
   wire::CatalogEntry& entry = *change.add_writes();
   entry.set_key(kKey);
-  entry.set_value(fmt::format("{} {}", block * wire::kGroupIdBlock, identity));
+  entry.set_value(
+      fmt::format("{} {}", (id / wire::kGroupIdBlock + 1) * wire::kGroupIdBlock, identity));
   return change;
 }
 
-std::uint64_t first_group_id(const Catalog& catalog) {
-  std::uint64_t id = 0;
-  if (const wire::CatalogEntry* entry = catalog.find(kKey)) {
-    std::from_chars(entry->value().data(), entry->value().data() + entry->value().size(), id);
+}  // namespace
+
+std::optional<wire::CatalogChange> GroupIds::raise_floor(const Ledger& ledger, UnixNanos now,
+                                                         const wire::CatalogChange& next) {
+  const std::string identity = wire::format_identity(restored_.value_or(0));
+  const wire::CatalogEntry* last = ledger.catalog().find(kKey);
+  if (restored_ && (last == nullptr || !last->value().ends_with(identity))) {
+    // The floor is rounded up and allows for a burst. That time is spent, or a second restore of
+    // the same backup could come to the same floor.
+    spent_until_ = now + 2 * kBurst + static_cast<int>(wire::kGroupIdBlock) * kTimeOfAnId;
+    return floor_above(id_beyond_reach(ledger, now), identity, ledger);
   }
-  return id;
+  const std::uint64_t forgotten = ledger.lists().highest_id_forgotten_by(next);
+  if (forgotten <= std::max<std::uint64_t>(ledger.lists().first_id(), 1)) return std::nullopt;
+  return floor_above(ledger.lists().highest_id(), identity, ledger);
+}
+
+std::optional<Duration> GroupIds::wait(UnixNanos now) const {
+  if (!spent_until_ || *spent_until_ <= now + kBurst) return std::nullopt;
+  return *spent_until_ - now - kBurst;
+}
+
+void GroupIds::note_seal(const wire::Settings& settings, UnixNanos now) {
+  spent_until_ = std::max(spent_until_.value_or(now), now) + settings.groups() * kTimeOfAnId;
 }
 
 }  // namespace comove

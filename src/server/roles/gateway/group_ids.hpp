@@ -1,5 +1,6 @@
-// Screens, links and alerts have seen the ids that the lost end of a restored log gave to groups.
-// So the log goes on with ids that are higher than those can have been.
+// Screens, links and alerts have seen ids that the ledger no longer knows of: those of the lost end
+// of a restored log, and those of a list view whose chain is forgotten. So the ledger has one floor
+// for all new ids, which the leader raises above those.
 #pragma once
 
 #include <cstdint>
@@ -10,11 +11,28 @@
 
 namespace comove {
 
-/// The change that has the restored log skip those ids, unless the ledger has it already.
-std::optional<wire::CatalogChange> skip_lost_group_ids(const Ledger& ledger,
-                                                       wire::LogIdentity restored, UnixNanos now);
+/// A leader's part in that. It never seals faster than one possible id in each kTimeOfAnId, so the
+/// time that a restore has lost bounds the ids that it has lost.
+class GroupIds {
+ public:
+  /// Ten groups allow 10,000 seals a second.
+  static constexpr Duration kTimeOfAnId = 10us;
 
-/// As in wire::Step.
-std::uint64_t first_group_id(const Catalog& catalog);
+  /// Call it for a main log that has been restored.
+  void set_restored(wire::LogIdentity identity) { restored_ = identity; }
+
+  /// The change that raises the floor, if one must come before the next seal, or before `next`.
+  std::optional<wire::CatalogChange> raise_floor(const Ledger& ledger, UnixNanos now,
+                                                 const wire::CatalogChange& next = {});
+
+  /// How long the next seal must wait, if at all.
+  std::optional<Duration> wait(UnixNanos now) const;
+  void note_seal(const wire::Settings& settings, UnixNanos now);
+
+ private:
+  std::optional<wire::LogIdentity> restored_;
+  /// The time that the ids of this leader's seals have used up.
+  std::optional<UnixNanos> spent_until_;
+};
 
 }  // namespace comove

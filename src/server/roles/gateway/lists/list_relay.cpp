@@ -86,7 +86,7 @@ void ListRelay::Follower::greet() {
     wire::ListResult& bare = *unread.mutable_committed()->add_results();
     bare.set_view(view);
     bare.set_version(chain.last());
-    bare.set_next_group_id(chain.next_group_id());
+    bare.set_next_group_id(std::max(chain.next_group_id(), relay_.committed_.first_id()));
   }
   flush(std::move(unread));
   if (!ungreeted_.empty()) relay_.greet_soon();

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <limits>
-#include <tuple>
+#include <ranges>
 #include <utility>
+#include <vector>
 
 #include "base/error.hpp"
 #include "catalog/list_edit.hpp"
@@ -17,6 +19,16 @@ namespace comove {
 namespace {
 
 constexpr std::int64_t kKeysPerSecond = 1 << 16;
+
+const std::string kFloorKey = prefix_of(KeyKind::kGroupIds);
+
+std::uint64_t floor_in(const wire::CatalogEntry* entry) {
+  std::uint64_t id = 0;
+  if (entry != nullptr) {
+    std::from_chars(entry->value().data(), entry->value().data() + entry->value().size(), id);
+  }
+  return id;
+}
 
 bool is_dropped(const ListTable::Chain& chain) {
   return !chain.absences().empty() && chain.absences().rbegin()->until() == 0;
@@ -59,7 +71,7 @@ std::int64_t ListTable::first_key(std::int64_t version) {
 }
 
 ListTable::ListTable(std::string_view saved, const Catalog& catalog)
-    : revision_(catalog.revision()) {
+    : revision_(catalog.revision()), first_id_(floor_in(catalog.find(kFloorKey))) {
   wire::ListBookState state;
   invariant(state.ParseFromArray(saved.data(), static_cast<int>(saved.size())) &&
                 state.open_size() == state.sealed_at_ns_size(),
@@ -113,6 +125,7 @@ void ListTable::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
                                                     lists::kJudgePrefix};
   for (const wire::CatalogEntry& entry : update.entries()) {
     if (starts_with_any(entry.key(), kPrefixes)) revision_ = update.revision();
+    if (entry.key() == kFloorKey) first_id_ = floor_in(&entry);
     if (entry.key().starts_with(lists::kFormerPrefix)) {
       read_formers(lists::view_of_former(entry.key()), catalog);
     }
@@ -307,10 +320,8 @@ void ListTable::remove_spent_formers(wire::CatalogChange& change) const {
 }
 
 void ListTable::forget_a_chain() {
-  const auto oldest = std::ranges::min_element(known_, {}, [](const auto& entry) {
-    return std::tuple{entry.second.definition != 0, entry.second.chain.last(),
-                      std::string_view(entry.first)};
-  });
+  const auto oldest = std::ranges::min_element(
+      known_, {}, [](const auto& entry) { return rank_to_forget(entry.second); });
   if (oldest->second.definition != 0) return;
   forgotten_until_ = std::max(forgotten_until_, oldest->second.chain.last());
   known_.erase(oldest);
@@ -372,6 +383,24 @@ std::int64_t ListTable::reached() const {
 std::uint64_t ListTable::highest_id() const {
   std::uint64_t highest = 0;
   for (const auto& [view, known] : known_) highest = std::max(highest, known.chain.next_group_id());
+  return highest;
+}
+
+std::uint64_t ListTable::highest_id_forgotten_by(const wire::CatalogChange& change) const {
+  const std::size_t views = std::ranges::count_if(change.writes(), [](const auto& entry) {
+    return !entry.removed() && entry.key().starts_with(lists::kViewPrefix);
+  });
+  if (views == 0 || known_.size() + views <= kMaxChains) return 0;
+  std::vector<const Known*> oldest;
+  for (const auto& [view, known] : known_) {
+    if (known.definition == 0) oldest.push_back(&known);
+  }
+  const auto end = oldest.begin() + std::ssize(std::views::take(oldest, views));
+  std::ranges::nth_element(oldest, end, {}, [](const Known* it) { return rank_to_forget(*it); });
+  std::uint64_t highest = 0;
+  for (const Known* known : std::ranges::subrange(oldest.begin(), end)) {
+    highest = std::max(highest, known->chain.next_group_id());
+  }
   return highest;
 }
 

@@ -8,6 +8,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <tuple>
 
 #include "catalog/list_view.hpp"
 #include "comove/step.pb.h"
@@ -110,10 +111,14 @@ class ListTable {
   std::int64_t open_from() const { return open_.empty() ? 0 : open_.front().version; }
   /// Whether that is one of the newest seals.
   bool has_seal(std::int64_t version, std::int64_t sealed_at_ns) const;
-  /// When the newest version was sealed, or 0.
-  std::int64_t sealed_at_ns() const { return open_.empty() ? 0 : open_.back().sealed_at_ns; }
+  /// When the oldest open version was sealed, or 0.
+  std::int64_t opened_at_ns() const { return open_.empty() ? 0 : open_.front().sealed_at_ns; }
+  /// The floor of every view's new ids. See group_ids.hpp.
+  std::uint64_t first_id() const { return first_id_; }
   /// The highest `next_group_id` of any view.
   std::uint64_t highest_id() const;
+  /// The same of the chains that would be forgotten to make room for the change's views.
+  std::uint64_t highest_id_forgotten_by(const wire::CatalogChange& change) const;
   std::int64_t forgotten_until() const { return forgotten_until_; }
   /// That of the last record's mark.
   std::int64_t key() const { return key_; }
@@ -142,9 +147,15 @@ class ListTable {
   void begin_life(const std::string& view, std::int64_t sealed);
   void end_life(const std::string& view, std::int64_t sealed);
   void note_jump(const wire::ListResult& result, const Chain& chain);
+  /// The least is forgotten first.
+  static auto rank_to_forget(const Known& known) {
+    return std::tuple{known.definition != 0, known.chain.last(),
+                      std::string_view(known.chain.view())};
+  }
   void forget_a_chain();
 
   std::uint64_t revision_ = 0;
+  std::uint64_t first_id_ = 0;
   Definitions definitions_;
   std::map<std::string, lists::Formers, std::less<>> formers_;
   /// Each view that is in force is among them.
