@@ -72,6 +72,13 @@ void StripeFeed::restart(const std::string& view) {
   ask_for_snapshots(view, *found);
 }
 
+void StripeFeed::start_afresh() {
+  views_.clear();
+  for (const auto& [number, copy] : std::exchange(copies_, {})) {
+    dial(copy.dialer->address(), copy.stripe);
+  }
+}
+
 void StripeFeed::ask_again(const std::string& view, Version version) {
   for (const auto& [number, copy] : copies_) {
     copy.dialer->send(snapshot_request_frame(view, version));

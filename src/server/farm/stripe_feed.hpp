@@ -38,6 +38,9 @@ class StripeFeed {
   /// checked on arrival from then on, so that a copy which sends malformed ones loses its link.
   void restart(const std::string& view);
 
+  /// For a caller that has learnt that the log has lost its end: forgets all, and dials anew.
+  void start_afresh();
+
   /// Asks for the graphs from `version` on once more. Only history that is `in_turn` can come
   /// again.
   void ask_again(const std::string& view, Version version);
