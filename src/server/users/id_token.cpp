@@ -93,6 +93,9 @@ void check_claims(const json::object& claims, const SignOnFile& file, std::strin
     throw Error("the ID token has expired or is not valid yet; check the clocks");
   }
   if (text_in(claims, "nonce") != nonce) throw Error("the ID token is of another sign-in");
+}
+
+void require_verified(const json::object& claims, const SignOnFile& file) {
   // The second is Microsoft Entra's, which sends neither unless it is set to.
   if (file.user_claim == "email" &&
       (denies(claims, "email_verified") || denies(claims, "xms_edov"))) {
@@ -103,9 +106,19 @@ void check_claims(const json::object& claims, const SignOnFile& file, std::strin
 }  // namespace
 
 Caller user_in(const std::string& id_token, std::string_view key_set, const SignOnFile& file,
-               std::string_view nonce, UnixNanos now) {
-  const json::object claims = signed_claims(id_token, key_set);
+               std::string_view nonce, UnixNanos now,
+               const std::function<json::object()>& user_info) {
+  json::object claims = signed_claims(id_token, key_set);
   check_claims(claims, file, nonce, now);
+  require_verified(claims, file);
+  if (user_info && !(claims.contains(file.user_claim) && claims.contains(file.teams_claim))) {
+    const json::object more = user_info();
+    if (!more.empty() && text_in(more, "sub") != text_in(claims, "sub")) {
+      throw Error("the provider's UserInfo is of another user than the ID token");
+    }
+    require_verified(more, file);
+    for (const auto& [name, value] : more) claims.emplace(name, value);
+  }
   Caller user{.name = user_named("the ID token's claim " + file.user_claim,
                                  text_in(claims, file.user_claim)),
               .teams = texts_in(claims, file.teams_claim)};

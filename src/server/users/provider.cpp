@@ -28,7 +28,8 @@ std::size_t append(const char* bytes, std::size_t /*one*/, std::size_t size, std
 }
 
 /// With a `form`, it is a POST with the client's secret.
-std::string ask(const SignOnFile& file, const std::string& url, const std::string& form = {}) {
+std::string ask(const SignOnFile& file, const std::string& url, const std::string& form = {},
+                const std::string& bearer = {}) {
   const std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl{curl_easy_init(),
                                                                  curl_easy_cleanup};
   const auto set = [&](CURLoption option, auto value) {
@@ -56,6 +57,10 @@ std::string ask(const SignOnFile& file, const std::string& url, const std::strin
     set(CURLOPT_PASSWORD, encoded(file.client_secret).c_str());
     set(CURLOPT_POSTFIELDS, form.c_str());
   }
+  if (!bearer.empty()) {
+    set(CURLOPT_HTTPAUTH, CURLAUTH_BEARER);
+    set(CURLOPT_XOAUTH2_BEARER, bearer.c_str());
+  }
   if (const CURLcode failure = curl_easy_perform(curl.get()); failure != CURLE_OK) {
     throw Error("cannot reach the provider at {}: {}", url, curl_easy_strerror(failure));
   }
@@ -82,17 +87,24 @@ Endpoints discover(const SignOnFile& file) {
     if (!boost::urls::parse_uri(url)) throw Error("the provider's configuration has no {}", key);
     return url;
   };
-  return {address("authorization_endpoint"), address("token_endpoint"), address("jwks_uri")};
+  return {address("authorization_endpoint"), address("token_endpoint"), address("jwks_uri"),
+          text_in(found, "userinfo_endpoint")};
 }
 
-std::string redeem(const SignOnFile& file, const Endpoints& endpoints, std::string_view code,
-                   std::string_view verifier, std::string_view redirect) {
+Tokens redeem(const SignOnFile& file, const Endpoints& endpoints, std::string_view code,
+              std::string_view verifier, std::string_view redirect) {
   const std::string form = form_of({{"grant_type", "authorization_code"},
                                     {"code", code},
                                     {"code_verifier", verifier},
                                     {"redirect_uri", redirect}});
-  return text_in(parse_object(ask(file, endpoints.token, form), "the provider's answer"),
-                 "id_token");
+  const auto answer = parse_object(ask(file, endpoints.token, form), "the provider's answer");
+  return {text_in(answer, "id_token"), text_in(answer, "access_token")};
+}
+
+boost::json::object fetch_user_info(const SignOnFile& file, const Endpoints& endpoints,
+                                    const Tokens& tokens) {
+  if (file.scopes == "openid" || endpoints.user_info.empty() || tokens.access.empty()) return {};
+  return parse_object(ask(file, endpoints.user_info, {}, tokens.access), "the provider's UserInfo");
 }
 
 std::string fetch_keys(const SignOnFile& file, const Endpoints& endpoints) {

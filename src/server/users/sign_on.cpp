@@ -88,9 +88,10 @@ void SignOn::finish(std::string_view attempt, std::string_view state, std::strin
   }
   const auto arrival = std::make_shared<Arrival>(Arrival{.back = begun.back()});
   const auto work = [=, this, code = std::move(code)](const Endpoints& endpoints) {
-    const std::string token = redeem(file_, endpoints, code, proofs.verifier, begun.redirect());
+    const Tokens tokens = redeem(file_, endpoints, code, proofs.verifier, begun.redirect());
     // They are fetched each time, so a key that the provider has withdrawn is never used.
-    arrival->user = user_in(token, fetch_keys(file_, endpoints), file_, proofs.nonce, now);
+    arrival->user = user_in(tokens.id, fetch_keys(file_, endpoints), file_, proofs.nonce, now,
+                            [&] { return fetch_user_info(file_, endpoints, tokens); });
   };
   with_provider(work, [arrival, done = std::move(done)](const std::string& error) {
     arrival->error = error;

@@ -72,6 +72,19 @@ TEST_F(IdToken, NamesAUserWhoseTeamsGiveRights) {
   EXPECT_EQ(ann.rights, (Rights{Right::kRead, Right::kReadAllBooks}));
 }
 
+TEST_F(IdToken, TakesTheClaimsThatItLacksFromTheSameUsersUserInfo) {
+  file_.user_claim = "email";
+  const auto user_by = [&](const boost::json::object& info) {
+    return user_in(sign(key_, claims()), keys_, file_, "n", to_version(1000), [&] { return info; });
+  };
+  const Caller ann = user_by({{"sub", "ann"}, {"email", "ann@firm.test"}, {"groups", "other"}});
+  EXPECT_EQ(ann.name, "user:ann@firm.test");
+  EXPECT_THAT(ann.teams, testing::ElementsAre("a", "risk"));
+  EXPECT_THROW(user_by({{"sub", "bob"}, {"email", "bob@firm.test"}}), Error);
+  EXPECT_THROW(user_by({{"sub", "ann"}, {"email", "a@firm.test"}, {"email_verified", false}}),
+               Error);
+}
+
 TEST_F(IdToken, IsRefusedIfExpiredOrMeantForAnother) {
   const auto with = [&](const char* key, const boost::json::value& value) {
     boost::json::object changes;
