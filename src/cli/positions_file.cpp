@@ -12,6 +12,7 @@
 #include <array>
 #include <cmath>
 #include <ranges>
+#include <regex>
 #include <set>
 
 #include "base/error.hpp"
@@ -37,8 +38,17 @@ constexpr std::string_view kOtherAmounts =
 constexpr std::string_view kQuantities = " quantity qty shares units ";
 constexpr std::string_view kPrices =
     " lastprice marketprice currentprice markprice price last mark closeprice close px ";
-constexpr std::string_view kFactors =
-    " multiplier mult contractsize lotsize fxrate exchangerate fx ";
+/// Any other column of numbers beside quantities and prices may be a multiplier or a rate.
+constexpr std::string_view kAsides =
+    " cost basis book avg average entry prior previous prev open high low bid ask change chg gain "
+    "loss profit pnl pl p return yield weight pct percent date time id no number cusip sedol "
+    "isin code line row account acct long short ";
+/// What brackets in a heading can hold and leave its unit whole.
+constexpr std::string_view kFillers =
+    " in of s us net currency ccy market value quantity shares last price local lcl lcy native ";
+/// Hundredths of a currency, whose codes differ from its own in as little as a letter's case.
+constexpr std::string_view kMinorCurrencies =
+    " GBX GBx gbx GBp ZAC ZAc ILA ILa USX USd KWF pence p ";
 constexpr std::string_view kSides = " side longshort ls dir direction buysell bs positionside ";
 constexpr std::string_view kCurrencies = " currency ccy crncy curr currencyprimary ";
 constexpr std::string_view kLongs = " long l buy b longs ";
@@ -50,6 +60,21 @@ constexpr std::string_view kDerivatives = " put call option options opt warrant 
 
 bool is_chosen(const std::vector<Choice>& choices, const Row& row) {
   return std::ranges::any_of(choices, [&](const Choice& choice) { return choice.fits(row); });
+}
+
+/// As "in thousands", "USDm", "x1000" and "GBp" do.
+bool names_unit(const std::string& text) {
+  static const std::regex joined{
+      R"(GBp|ZAc|[Xx*] ?1[,.' ]?00|(USD|EUR|GBP|CHF|JPY|usd|eur|gbp|chf|jpy)([kmbKMB]|[mb]n|mm|MM)\b|万|萬|億|亿|千)"};
+  return mentions(text, kUnits) || std::regex_search(text, joined);
+}
+
+/// Whether its brackets hold more than a currency. Nobody can list all that may stand for a unit.
+bool has_strange_remark(const std::string& heading) {
+  const std::size_t start = std::min(heading.find_first_of("(["), heading.size());
+  return !std::ranges::all_of(words_of(heading.substr(start)), [](const std::string& word) {
+    return is_among(kOneCurrency, word) || is_among(kFillers, word);
+  });
 }
 
 class Reader {
@@ -65,8 +90,9 @@ class Reader {
     skip_rows();
     std::erase_if(rows_, [this](const Row& row) { return leaves_out(row); });
     if (rows_.empty()) throw Error("no row holds a position");
-    require_known_unit();
+    require_no_factor();
     require_one_currency();
+    require_known_unit();
     const char mark = decimal_mark();
     for (Row& row : rows_) row.value = value_of(row, mark);
     require_known_sides();
@@ -121,9 +147,8 @@ class Reader {
 
   void choose_amounts() {
     amounts_ = {table_.column(flags_.value_column, kValues, "--value-column")};
-    const auto is_factor = [](const std::string& it) { return is_headed(it, kFactors); };
-    if (amounts_[0] == kNone && flags_.times.empty() &&
-        std::ranges::none_of(table_.headings, is_factor)) {
+    is_product_assumed_ = amounts_[0] == kNone && flags_.times.empty();
+    if (is_product_assumed_) {
       amounts_ = {table_.column("", kQuantities, "--value-column"),
                   table_.column("", kPrices, "--times")};
     }
@@ -199,11 +224,44 @@ class Reader {
     return true;
   }
 
+  void require_no_factor() const {
+    for (std::size_t at = 0; is_product_assumed_ && at < table_.headings.size(); ++at) {
+      const std::string& heading = table_.headings[at];
+      const bool is_used = at == table_.symbol || at == table_.book || at == side_ ||
+                           std::ranges::count(amounts_, at) > 0;
+      const bool is_aside = (mentions(heading, kAsides) || absl::StrContains(heading, '%')) &&
+                            !mentions(heading, " rate fx multiplier mult factor size ");
+      const auto scales = [&](const Row& row) {
+        const Amount amount{row.at(at)};
+        const double number = amount.value('.').value_or(amount.value(',').value_or(1));
+        return number > 0 && number != 1;
+      };
+      if (is_used || is_aside || std::ranges::none_of(rows_, scales)) continue;
+      throw Error(
+          "\"{0}\" may be a multiplier or a rate; give --value-column '{1}' --times '{2}', and "
+          "--times '{0}' too if it is",
+          heading, table_.headings[amounts_[0]], table_.headings[amounts_[1]]);
+    }
+  }
+
   void require_known_unit() const {
-    std::string text = table_.titles;
-    for (const std::size_t at : amounts_) text += table_.headings[at] + " ";
-    if (flags_.scale || !mentions(text, kUnits)) return;
-    throw Error("\"{}\" may name a unit; give --scale, such as 1 or 1000", trimmed(text));
+    if (flags_.scale) return;
+    const auto refuse = [](std::string_view text) {
+      throw Error("\"{}\" may name a unit; give --scale, such as 1, 1000 or 0.01", text);
+    };
+    if (names_unit(table_.titles)) refuse(trimmed(table_.titles));
+    for (const std::size_t at : amounts_) {
+      if (names_unit(table_.headings[at]) || has_strange_remark(table_.headings[at])) {
+        refuse(table_.headings[at]);
+      }
+    }
+    if (mentions(table_.headings[amounts_.back()], kOneCurrency)) return;
+    for (std::size_t at = 0; at < table_.headings.size(); ++at) {
+      if (!mentions(table_.headings[at], kCurrencies)) continue;
+      for (const Row& row : rows_) {
+        if (is_among(kMinorCurrencies, row.at(at))) refuse(row.at(at));
+      }
+    }
   }
 
   void require_one_currency() const {
@@ -421,6 +479,8 @@ class Reader {
   /// The lines with no amount.
   std::string remarks_;
   std::size_t side_ = kNone;
+  /// The value is a quantity times a price, and the user has not said so.
+  bool is_product_assumed_ = false;
   /// The columns whose product is the value.
   std::vector<std::size_t> amounts_;
 };

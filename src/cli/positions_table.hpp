@@ -14,7 +14,8 @@ namespace comove::cli::positions {
 inline constexpr std::size_t kNone = std::string::npos;
 
 // A list of words has a space on either side of each.
-inline constexpr std::string_view kOneCurrency = " usd eur gbp jpy chf cad aud hkd base ";
+inline constexpr std::string_view kOneCurrency =
+    " usd eur gbp jpy chf cad aud hkd cny inr sek nok dkk sgd nzd base ";
 inline constexpr std::string_view kUnits =
     " 000 000s 1000 1000s k m mm mn mln mio bn tsd thousand thousands million millions billion "
     "billions lakh lakhs crore crores pence cents gbx kusd musd keur teur meur ";
