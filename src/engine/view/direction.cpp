@@ -70,6 +70,8 @@ Direction mean_direction(const Window& window, std::span<const Vertex> members) 
   // Taking out the mean and the market is linear, so it is done once, to the sum.
   std::vector<Vertex> falling;
   if (window.view().residual()) falling = falling_side(window, members);
+  // A group that has only that side moves with it.
+  if (falling.size() == members.size()) falling.clear();
   std::ranges::sort(falling);
   std::vector<double> weights;
   for (const Vertex v : members) {
