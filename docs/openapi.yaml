@@ -189,6 +189,7 @@ paths:
                   version: { $ref: "#/components/schemas/Version" }
                   warming_up: { type: boolean }
                   proven: { type: boolean }
+                  stale: { $ref: "#/components/schemas/IsStale" }
                   groups:
                     type: array
                     items:
@@ -223,6 +224,7 @@ paths:
                   in_force: { type: boolean }
                   live: { type: boolean }
                   computing: { type: boolean }
+                  log: { type: string, description: "Changes whenever results may have been lost. Only a restore changes the part before the hyphen." }
                   start_unknown: { const: true, description: "The oldest history cannot be read now, so first and first_detail are null." }
         default: { $ref: "#/components/responses/Error" }
   /v1/results:
@@ -416,10 +418,9 @@ paths:
           content:
             application/json:
               schema:
-                type: object
-                required: [view, earlier, spells]
+                allOf: [{ $ref: "#/components/schemas/Range" }]
+                required: [earlier, spells]
                 properties:
-                  view: { type: string }
                   earlier: { type: [integer, "null"], description: The `to` that asks for the rest. }
                   spells:
                     type: array
@@ -772,6 +773,7 @@ paths:
       parameters:
         - { name: grouped, in: query, schema: { type: boolean } }
         - { name: before, in: query, schema: { type: integer } }
+        - { name: through, in: query, description: The newest id that counts., schema: { type: integer } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 5000, default: 200 } }
       responses:
         "2XX":
@@ -822,6 +824,7 @@ paths:
         - $ref: "#/components/parameters/to"
         - $ref: "#/components/parameters/format"
         - { name: day, in: query, schema: { type: string, format: date } }
+        - { name: with_csv, in: query, description: Adds the same report as the field csv., schema: { type: boolean } }
       responses:
         "2XX":
           description: Success.
@@ -841,6 +844,7 @@ paths:
                   groups: { type: array, items: { type: object } }
                   events: { type: array, items: { type: object } }
                   notes: { type: array, items: { type: string } }
+                  csv: { type: string }
         default: { $ref: "#/components/responses/Error" }
   /v1/sign-on:
     get:
@@ -943,9 +947,10 @@ components:
               limit: { type: string, description: The one that was passed. }
               cause:
                 anyOf:
-                  - enum: [other cluster, no such view, starting, no moves, name taken, changed, overtaken, limit]
+                  - enum: [other cluster, no such view, no such book, no such rule, no such destination, unclear column, starting, no moves, name taken, changed, overtaken, limit]
                   - $ref: "#/components/schemas/GapCause"
   schemas:
+    IsStale: { const: true, description: "No version was named, and the newest is no longer live." }
     GapCause:
       enum: [no quotes, never computed, view not in force, deleted, no graph, not yet, warming up]
     Version:
@@ -1240,6 +1245,7 @@ components:
         symbol: { type: string }
         group: { type: integer }
         moves: { type: integer }
+        stale: { $ref: "#/components/schemas/IsStale" }
         with: { $ref: "#/components/schemas/Correlated" }
         against: { $ref: "#/components/schemas/Correlated" }
     Followers:
@@ -1441,6 +1447,7 @@ components:
         ended: { $ref: "#/components/schemas/Version" }
         burst: { type: integer }
         together: { type: object, additionalProperties: { type: integer } }
+        worst: { type: object, description: The burst's alert with the largest figure. }
     Alerts:
       type: object
       properties:

@@ -1,7 +1,10 @@
 #include <fmt/chrono.h>
+#include <spdlog/spdlog.h>
 
+#include <cstdint>
 #include <memory>
 #include <optional>
+#include <ranges>
 
 #include "cli/commands.hpp"
 #include "cli/publishers.hpp"
@@ -29,20 +32,40 @@ void print(const boost::json::value& spell, bool json) {
              fmt::gmtime(spell.at("to").as_int64()), screen::compact(spell.at("group")));
 }
 
+/// Warns of the versions in which the symbols may have shared a group unseen. Returns whether there
+/// are any.
+bool warn_of_gaps(const boost::json::array& gaps) {
+  bool has_some = false;
+  for (const boost::json::value& gap : gaps | std::views::reverse) {
+    if (gap.at("cause") == "no quotes") continue;
+    has_some = true;
+    spdlog::warn("nothing is known of {:%F %T}Z to {:%F %T}Z: {}",
+                 fmt::gmtime(gap.at("from").as_int64()), fmt::gmtime(gap.at("to").as_int64()),
+                 std::string_view{gap.at("cause").as_string()});
+  }
+  return has_some;
+}
+
 void list_spells(Options options) {
   const Cluster cluster = load_cluster(options.cluster);
   Publishers publishers(cluster);
-  const std::int64_t step = publishers.ask({.path = "/v1/cluster"}).value().at("step").as_int64();
+  const boost::json::object settings = publishers.ask({.path = "/v1/cluster"}).value();
+  const std::int64_t step = settings.at("step").as_int64();
+  // Every page names it, since another may become the first meanwhile.
+  if (options.view.empty()) options.view = settings.at("views").at(0).at("name").as_string();
+  bool has_gaps = false;
   // The next page may have the start of this spell.
   boost::json::value last;
   for (bool has_more = true; has_more; has_more = options.to.has_value()) {
     Publishers::Request request{.path = "/v1/groups", .query = {{"limit", "10000"}}};
     request.symbols = options.symbols;
-    if (!options.view.empty()) request.query.emplace("view", options.view);
+    request.query.emplace("view", options.view);
     if (options.from) request.query.emplace("from", std::to_string(*options.from));
     if (options.to) request.query.emplace("to", std::to_string(*options.to));
     if (options.at_least) request.query.emplace("at_least", std::to_string(*options.at_least));
     const boost::json::object page = publishers.ask(request).value();
+    // A publisher of an earlier release gives none.
+    if (const auto* gaps = page.if_contains("gaps")) has_gaps |= warn_of_gaps(gaps->as_array());
     for (const boost::json::value& spell : page.at("spells").as_array()) {
       if (!last.is_null() && last.at("group") == spell.at("group") &&
           last.at("from") == spell.at("to").as_int64() + step) {
@@ -55,7 +78,9 @@ void list_spells(Options options) {
     options.to = earlier != nullptr ? std::optional(*earlier) : std::nullopt;
   }
   print(last, options.json);
-  if (last.is_null() && !options.json) fmt::print("No group had those symbols.\n");
+  if (last.is_null() && !options.json) {
+    fmt::print("No group had those symbols{}.\n", has_gaps ? " in the other versions" : "");
+  }
 }
 
 }  // namespace

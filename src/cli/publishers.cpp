@@ -10,11 +10,11 @@
 #include <boost/beast/http/string_body.hpp>
 #include <boost/beast/http/write.hpp>
 #include <boost/json/parse.hpp>
-#include <boost/url/url.hpp>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "screen/client.hpp"
+#include "screen/query.hpp"
 #include "screen/transport.hpp"
 #include "system/resolve.hpp"
 
@@ -55,6 +55,12 @@ class Call : public std::enable_shared_from_this<Call> {
     transport_ ? send() : dial(address);
     const Handle patience = env_.after(kPatienceWithOne, [this] { end(asio::error::timed_out); });
     env_.run();
+    if (error_ == web::error::body_limit) {
+      return {
+          .reason = fmt::format("the answer is over {} MiB; ask for less", kMaxAnswerBytes >> 20),
+          .may_pass = false,
+          .is_too_long = true};
+    }
     if (error_) {
       return {.reason = fmt::format("{}: {}", to_string(address), error_.message()),
               .may_pass = error_.category() != asio::error::get_ssl_category()};
@@ -145,14 +151,12 @@ Publishers::Answer Publishers::ask(const Request& request) {
 }
 
 Publishers::Answer Publishers::ask_once(const Request& request) {
-  boost::urls::url target;
-  target.set_path(request.path);
-  target.params().append({"cluster", cluster_.id});
-  for (const auto& [name, value] : request.query) target.params().append({name, value});
-  for (const std::string& symbol : request.symbols) target.params().append({"symbol", symbol});
-  for (const std::string& book : request.books) target.params().append({"book", book});
-  web::request<web::string_body> message{web::string_to_verb(request.method), target.buffer(), 11,
-                                         request.body};
+  screen::Query query{{"cluster", cluster_.id}};
+  query.insert(query.end(), request.query.begin(), request.query.end());
+  for (const std::string& symbol : request.symbols) query.emplace_back("symbol", symbol);
+  for (const std::string& book : request.books) query.emplace_back("book", book);
+  web::request<web::string_body> message{web::string_to_verb(request.method),
+                                         screen::target_of(request.path, query), 11, request.body};
   message.set(web::field::host, screen::url_authority(addresses_[current_]));
   if (cluster_.credentials.secured()) {
     message.set(web::field::authorization, "Bearer " + cluster_.credentials.view_token);

@@ -41,6 +41,7 @@ class Publishers {
     bool may_pass = true;
     /// The body, if that is no JSON.
     std::string text;
+    bool is_too_long = false;
 
     bool is_ok() const { return status >= 200 && status < 300; }
     /// Throws Error unless is_ok().

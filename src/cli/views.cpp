@@ -221,7 +221,8 @@ void preview(const Options& options, Publishers& publishers) {
   const json::object answer =
       publishers.ask({.path = "/v1/preview", .query = {{"view", options.name}}}).value();
   if (options.json) return fmt::print("{}\n", screen::compact(answer));
-  fmt::print("size  correlation  members at version {}\n", answer.at("version").as_int64());
+  fmt::print("size  correlation  members at version {}{}\n", answer.at("version").as_int64(),
+             answer.contains("stale") ? " (STALE: no newer one has come)" : "");
   for (const json::value& group : answer.at("groups").as_array()) {
     const Names members = names_in(group.at("members"));
     fmt::print("{:4}  {:11.2f}  {}\n", members.size(),

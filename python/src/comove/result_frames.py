@@ -76,6 +76,7 @@ def fetch_spells(
     """A row for each spell in which the symbols, or `at_least` of them, shared a group.
 
     The newest is first. The times are as for fetch_groups(). With none, it searches all history.
+    `attrs["gaps"]` and the warning are as there too.
     """
     query: Document = {"limit": 10_000}
     if at_least is not None:
@@ -84,19 +85,29 @@ def fetch_spells(
         seconds = _versions(0 if start is None else start, end, zone)
         query |= {"from": seconds.start, "to": seconds.stop - 1}
     rows: list[Document] = []
+    gaps: list[Document] = []
     with contextlib.closing(Publishers(as_cluster(cluster))) as publishers:
         settings = publishers.get("cluster", {})
         query["view"] = view or settings["views"][0]["name"]
         query["symbol"] = symbols_of(symbols, publishers)
         while query.get("to", 0) is not None:
             page = publishers.get("groups", query)
-            query["to"] = page["earlier"]
+            query["to"], gaps = page["earlier"], page.get("gaps", []) + gaps
             for spell in page["spells"]:
                 after = spell["group"], spell["to"] + settings["step"]
                 if not rows or (rows[-1]["id"], rows[-1]["version"]) != after:
                     rows.append({"last_version": spell["to"], "id": spell["group"]})
                 rows[-1]["version"] = spell["from"]
-    return _frame(rows, ["version", "last_version", "id"], zone)
+    frame = _frame(rows, ["version", "last_version", "id"], zone)
+    frame.attrs["gaps"] = gaps
+    if lost := [gap for gap in gaps if gap["cause"] in LOSSES]:
+        warnings.warn(_remark_on(lost[0], gaps), stacklevel=2)
+    return frame
+
+
+def _remark_on(gap: Document, gaps: list[Document]) -> str:
+    return ("nothing is known of versions {from} to {to} ({cause}); ".format_map(gap)
+            + f"attrs['gaps'] lists all {len(gaps)} gaps")
 
 
 def groups_frame(results: Iterable[Document], zone: str = "UTC") -> "DataFrame":
@@ -196,8 +207,5 @@ class _Fetch:
                 or (not reached["live"] and (reached["last"] or 0) >= gap["from"])
             )
             if gap["cause"] in LOSSES or is_coming:
-                self.remarks.append(
-                    "nothing is known of versions {from} to {to} ({cause}); ".format_map(gap)
-                    + f"attrs['gaps'] lists all {len(self.gaps)} gaps"
-                )
+                self.remarks.append(_remark_on(gap, self.gaps))
                 return

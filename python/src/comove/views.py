@@ -1,5 +1,6 @@
 """List views: the groups among a user's own symbols."""
 
+import warnings
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
@@ -67,8 +68,10 @@ class Views(Client):
     def preview(self, name: str) -> list[list[str]]:
         """The members of a changed view's groups, without waiting for the next close."""
         with self._publishers() as publishers:
-            groups = publishers.get("preview", {"view": name})["groups"]
-        return [group["members"] for group in groups]
+            answer = publishers.get("preview", {"view": name})
+        if answer.get("stale"):
+            warnings.warn(f"stale: no version has come since {answer['version']}", stacklevel=2)
+        return [group["members"] for group in answer["groups"]]
 
     def create(
         self, name: str, symbols: Symbols, *, threshold: float | None = None,

@@ -79,6 +79,9 @@ class Archive {
   /// What was read before this last grew may no longer be in the log.
   std::uint64_t changes_of_history();
 
+  /// As GatewayDialers::history().
+  std::string history() const { return gateways_.history(); }
+
   /// Whether it has the token that list views need.
   bool reads_lists() const { return is_node_; }
 

@@ -7,9 +7,9 @@
 
 #include <boost/asio/connect.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
-#include <boost/url/url.hpp>
 
 #include "base/error.hpp"
+#include "screen/query.hpp"
 #include "screen/rotation.hpp"
 #include "screen/transport.hpp"
 #include "system/resolve.hpp"
@@ -298,23 +298,21 @@ void Client::put_aside(std::size_t link) {
 }
 
 void Client::dial(std::size_t link) {
-  boost::urls::url target{"/v1/stream"};
-  target.params().append({"cluster", cluster_.id});
-  target.params().append({"settings", "true"});
-  if (!merger_.view().empty()) target.params().append({"view", merger_.view()});
+  Query query{{"cluster", cluster_.id}, {"settings", "true"}};
+  if (!merger_.view().empty()) query.emplace_back("view", merger_.view());
   if (const auto covered = merger_.covered()) {
-    target.params().append({"after", std::to_string(count(*covered))});
+    query.emplace_back("after", std::to_string(count(*covered)));
   }
-  if (options_.lean) target.params().append({"lean", "true"});
-  if (options_.groups_first) target.params().append({"groups_first", "true"});
+  if (options_.lean) query.emplace_back("lean", "true");
+  if (options_.groups_first) query.emplace_back("groups_first", "true");
   if (const auto graphs = merger_.graphs_covered()) {
-    target.params().append({"graphs_after", std::to_string(count(*graphs))});
+    query.emplace_back("graphs_after", std::to_string(count(*graphs)));
   }
-  if (number_of(link) > 0) target.params().append({"spare", "true"});
+  if (number_of(link) > 0) query.emplace_back("spare", "true");
   Slot& slot = slots_[link];
   merger_.dialing(link, read_clock());
   slot.connection = std::make_shared<Connection>(*this, link, options_.publishers[slot.publisher],
-                                                 std::string{target.buffer()});
+                                                 target_of("/v1/stream", query));
   slot.connection->start();
 }
 

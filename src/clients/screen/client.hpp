@@ -75,6 +75,9 @@ class Client {
   Client(SystemEnv& env, const Cluster& cluster, Options options, Handlers handlers);
   ~Client();
 
+  /// The view that it follows. Empty if none was named, until a publisher has said which is first.
+  const std::string& view() const { return merger_.view(); }
+
  private:
   class Connection;
   struct Slot {

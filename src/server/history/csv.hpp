@@ -10,10 +10,6 @@
 
 namespace comove::history {
 
-/// Text that a spreadsheet would run as a formula, or would turn into another text as it does 0700
-/// and MAR1, gets an apostrophe in front.
-std::string text_cell(std::string_view text);
-
 /// A byte-order mark, without which Excel misreads names; a header; and a row for each member of
 /// each group.
 std::string results_csv(std::span<const wire::Result> results, const Names& names);

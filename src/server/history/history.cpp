@@ -114,6 +114,36 @@ void History::extent(const std::string& view, std::function<void(const Extent&)>
   });
 }
 
+struct History::Holes {
+  Subject subject;
+  std::vector<Run> runs;
+  Instant patient_until;
+  std::size_t explained = 0;
+  std::vector<events::Gap> gaps;
+};
+
+void History::explain_holes(const Subject& subject, std::vector<Run> holes, Explained found,
+                            Reply failed) {
+  if (holes.empty()) return found({}, 0);
+  const auto all =
+      std::make_shared<Holes>(Holes{subject, std::move(holes), env_.now() + kHolePatience});
+  const auto send = [all, found = std::move(found), failed](Answer answer) {
+    if (answer.status != Answer::Status::kOk) return failed(std::move(answer));
+    found(join_gaps(std::move(all->gaps), all->subject.step), all->explained);
+  };
+  if (const auto begun = begin({send, std::move(failed.is_wanted)}, {})) explain_next(*begun, all);
+}
+
+void History::explain_next(QueryRef query, const std::shared_ptr<Holes>& holes) {
+  const Run& run = holes->runs[holes->explained];
+  read_gaps(query, {holes->subject, run.from, run.to}, [=, this] {
+    if (query->rewinds != rewinds()) return finish(query, overtaken());
+    holes->gaps.insert(holes->gaps.end(), query->gaps.begin(), query->gaps.end());
+    const bool is_done = ++holes->explained == holes->runs.size();
+    is_done || env_.now() > holes->patient_until ? finish(query, {}) : explain_next(query, holes);
+  });
+}
+
 void History::range(const Subject& subject, const Reply& reply) {
   const auto describe = [=, this](Extent extent) {
     if (extent.first && subject.hides(*extent.first)) {
@@ -143,6 +173,7 @@ void History::range(const Subject& subject, const Reply& reply) {
                         {"deleted_before", extent.deleted_before},
                         {"in_force", subject.in_force},
                         {"live", live}};
+    if (const std::string log = archive_.history(); !log.empty()) fields["log"] = log;
     if (extent.is_start_unknown) fields["start_unknown"] = true;
     if (live || !subject.in_force) return reply({.text = screen::compact(fields)});
     tell_if_computing(last.value_or(Version{}), std::move(fields), reply);
@@ -254,7 +285,8 @@ void History::read_result(QueryRef query, const Subject& subject, Version versio
   if (fallback == Fallback::kNone) {
     query->reading = archive_.results(subject.view, version, version, take, done);
   } else if (fallback == Fallback::kLater) {
-    query->reading = others.first_result(subject.view, version, take, done);
+    const Version from = subject.hides(version) ? subject.first_shown() : version;
+    query->reading = others.first_result(subject.view, from, take, done);
   } else {
     query->reading = others.newest_result(subject.view, version, take, done);
   }

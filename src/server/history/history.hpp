@@ -52,6 +52,8 @@ class History {
   static constexpr Duration kIdleTime = 5min;
   /// How long a request for one whole result waits for its graph.
   static constexpr Duration kGraphPatience = 1s;
+  /// How long explain_holes() goes on.
+  static constexpr Duration kHolePatience = 500ms;
   /// The longest ranges, in steps, that callers may ask for.
   static constexpr int kMaxResultSteps = 120;
   static constexpr int kMaxOutlineSteps = Publisher::kOutlineSteps;
@@ -76,6 +78,11 @@ class History {
   void extent(const std::string& view, std::function<void(const Extent&)> found, Reply failed);
   /// The next extent() of the view is read from the log.
   void forget_extent(const std::string& view) { extents_.forget(view); }
+
+  using Explained = std::function<void(std::vector<events::Gap> gaps, std::size_t holes)>;
+  /// Finds why these versions have no result, one run after the other, for a while. Calls `found`
+  /// with the gaps in order and with how many runs they are of, or else calls `failed`.
+  void explain_holes(const Subject& subject, std::vector<Run> holes, Explained found, Reply failed);
 
   void range(const Subject& subject, const Reply& reply);
   void symbols(const Subject& subject, Version version, Reply reply);
@@ -167,6 +174,8 @@ class History {
 
   /// Ends the query with the reason why `version` has no result.
   void explain(QueryRef query, const Subject& subject, Version version);
+  struct Holes;
+  void explain_next(QueryRef query, const std::shared_ptr<Holes>& holes);
   /// Answers with `fields`, and whether a version has been sealed after `last`.
   void tell_if_computing(Version last, boost::json::object fields, Reply reply);
   void read_extent(QueryRef query, const std::string& view, std::function<void()> next);

@@ -49,6 +49,12 @@ struct Range : Subject {
   std::optional<Version> hidden_from;
 };
 
+/// Versions in a row, both ends included.
+struct Run {
+  Version from;
+  Version to;
+};
+
 /// The versions of the range that have no result, in order. `results` are in order, and hold all
 /// that are kept of the range and, if the range ends in a gap, the first after it.
 std::vector<events::Gap> find_gaps(const Range& range, std::span<const events::Lineage> results);

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "documents/documents.hpp"
 #include "screen/json.hpp"
 
 namespace comove::history {
@@ -23,6 +22,7 @@ bool SpellIndex::Search::take_next(Shelf& shelf) {
   const Version start = period();
   const auto take = [&](const Period& made) {
     list.add_earlier(made.find(company), range.from, range.to);
+    if (!company.symbols.empty()) made.add_runs(runs, range.step);
     searched_from = start;
     borrowed.erase(start);
     draft.reset();
@@ -48,7 +48,7 @@ bool SpellIndex::Search::take_next(Shelf& shelf) {
 }
 
 SpellIndex::Page SpellIndex::Search::page() const {
-  Page page{list.spells()};
+  Page page{.spells = list.spells(), .runs = runs};
   if (page.spells.size() > limit) {
     page.earlier = page.spells[limit].to;
     page.spells.resize(limit);
@@ -60,6 +60,7 @@ SpellIndex::Page SpellIndex::Search::page() const {
 
 SpellIndex::SpellIndex(Env& env, History& history, IndexFiles& files)
     : env_(env),
+      history_(history),
       archive_(history.archive()),
       files_(files),
       shared_(env),
@@ -76,19 +77,14 @@ SpellIndex::~SpellIndex() {
 }
 
 void SpellIndex::describe(const Range& range, Company company, std::size_t limit, Reply reply) {
-  const std::string key = fmt::format("{} {} {} {} {} {} {}", files_.epoch(), range.view,
-                                      count(range.from), count(range.to), limit, company.at_least,
-                                      screen::compact(screen::array_of(company.symbols)));
+  const std::string key =
+      fmt::format("{} {} {} {} {} {} {} {}", files_.epoch(), range.view,
+                  count(range.hidden_from.value_or(range.from)), count(range.from), count(range.to),
+                  limit, company.at_least, screen::compact(screen::array_of(company.symbols)));
   const Reply to_all = shared_.join(key, std::move(reply));
   if (!to_all.send) return;
-  const auto send = [to_all, view = range.view](const Page& page) {
-    boost::json::object fields{{"view", documents::name_of(view)}, {"earlier", nullptr}};
-    if (page.earlier) fields["earlier"] = count(*page.earlier);
-    fields["spells"] = screen::array_of(page.spells, [](const Spell& spell) {
-      return boost::json::object{
-          {"from", count(spell.from)}, {"to", count(spell.to)}, {"group", spell.group}};
-    });
-    to_all({.text = screen::compact(fields)});
+  const auto send = [=, this](const Page& page) {
+    describe_page(history_, range, page, limit, to_all);
   };
   find(range, std::move(company), limit, send, to_all);
 }

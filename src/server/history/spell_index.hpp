@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "history/index_keeper.hpp"
+#include "history/spell_page.hpp"
 
 namespace comove::history {
 
@@ -23,12 +24,7 @@ class SpellIndex {
   static constexpr int kUsualSpells = 100;
   static constexpr int kMaxSpells = 10'000;
 
-  struct Page {
-    /// The newest first.
-    std::vector<Spell> spells;
-    /// The end of what is left of the range.
-    std::optional<Version> earlier;
-  };
+  using Page = SpellPage;
 
   SpellIndex(Env& env, History& history, IndexFiles& files);
   SpellIndex(SpellIndex&&) = delete;
@@ -57,6 +53,7 @@ class SpellIndex {
     ViewFiles files;
     Instant ends_at;
     SpellList list;
+    std::vector<Run> runs;
     /// Other publishers, each with the version down to which it has told what it has.
     std::map<std::size_t, Version> told_from;
     /// What they have told, of the company alone.
@@ -90,6 +87,7 @@ class SpellIndex {
   Search end(SearchRef search);
 
   Env& env_;
+  History& history_;
   Archive& archive_;
   IndexFiles& files_;
   SharedAnswers shared_;

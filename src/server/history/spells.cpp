@@ -75,6 +75,13 @@ Shared Period::find(const Company& company) const {
   return shared;
 }
 
+void Period::add_runs(std::vector<Run>& runs, std::chrono::seconds step) const {
+  for (const Version version : std::views::reverse(versions_)) {
+    if (runs.empty() || runs.back().from != version + step) runs.push_back({version, version});
+    runs.back().from = version;
+  }
+}
+
 void Period::put_strides(Strides& strides) const {
   for (Version before{}; const Version version : versions_) {
     const std::int64_t stride = (version - std::exchange(before, version)).count();

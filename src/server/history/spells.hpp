@@ -12,6 +12,7 @@
 #include "base/time.hpp"
 #include "comove/result.pb.h"
 #include "comove/spells.pb.h"
+#include "history/range.hpp"
 #include "history/volumes.hpp"
 
 namespace comove::history {
@@ -55,6 +56,8 @@ class Period {
   /// Takes them in order.
   void add(const wire::Result& result);
   Shared find(const Company& company) const;
+  /// Adds its results to those of later periods, the newest first.
+  void add_runs(std::vector<Run>& runs, std::chrono::seconds step) const;
   std::string encode(std::string_view seed) const;
   void describe(wire::SpellPeriod& sent, Symbols symbols) const;
 

@@ -125,9 +125,26 @@ void refuse_errors(const Api::Caller& caller, const auto& work) {
   }
 }
 
+/// Every 503 of /v1/latest is a `stale` message, whichever part has refused.
+void make_stale_if_unavailable(Response& response) {
+  if (response.result() != Status::service_unavailable ||
+      response.body().starts_with(R"({"type":"stale")")) {
+    return;
+  }
+  response.body() = screen::stale_json({}, "no quorum");
+  response.prepare_payload();
+}
+
 bool is_live(const Target& target) {
   const Route route = route_of(target);
   return route == Route::kStream || route == Route::kLatest;
+}
+
+/// Whether the answer has figures of one version, and the caller leaves it to us to take the
+/// newest.
+bool is_about_present(const Target& target) {
+  const Route route = route_of(target);
+  return (route == Route::kPreview || route == Route::kRelated) && target.text("version").empty();
 }
 
 bool takes_groups_first(const Target& target) {
@@ -225,13 +242,16 @@ bool Api::must_catch_up(const Request& request) {
 }
 
 void Api::answer(const Request& request, Caller caller) {
-  const auto respond_to = [this, to = caller](std::string_view origin) {
-    return [this, respond = to.respond, has_room = to.has_room,
+  const std::string_view address = request.target();
+  const bool is_latest = address.substr(0, address.find('?')) == "/v1/latest";
+  const auto respond_to = [this, is_latest, to = caller](std::string_view origin) {
+    return [this, is_latest, respond = to.respond, has_room = to.has_room,
             origin = std::string{origin}](Response response) {
       if (has_room && !has_room(response.body().size())) {
         response = error_response(Status::service_unavailable,
                                   "too many long answers are waiting to be read; try again");
       }
+      if (is_latest) make_stale_if_unavailable(response);
       add_headers(response, origin);
       respond(std::move(response));
     };
@@ -395,7 +415,12 @@ void Api::route_chosen(const Target& target, const std::vector<Choice>& choices,
   const Choice& first = choices.front();
   const bool is_removed = !first.watch && publisher_.ending(first.view) != nullptr;
   // Our settings may be out of date, so we cannot say that the view is gone.
-  if (is_removed && !publisher_.has_quorum()) return caller.respond(starting());
+  if (is_removed && !publisher_.has_quorum()) {
+    if (route_of(target) != Route::kLatest) return caller.respond(starting());
+    const Version last = publisher_.ending(first.view)->follows;
+    return caller.respond(
+        json_response(screen::stale_json(last, "no quorum"), Status::service_unavailable));
+  }
   if (is_live(target)) return route_live(target, choices, caller);
   if (const Version last = std::max(first.last, publisher_.newest(first.view)); last != Version{}) {
     return route_history(target, subject_of(target, first, last), caller);
@@ -495,6 +520,24 @@ void Api::open_stream(const Target& target, const std::vector<Choice>& choices,
 }
 
 void Api::route_history(const Target& target, const Subject& subject, const Caller& caller) {
+  if (!is_about_present(target) || publisher_.is_live(subject.view)) {
+    return answer_from_log(target, subject, caller);
+  }
+  // We cannot tell whether there is a newer version, or another definition.
+  if (!publisher_.has_quorum()) {
+    throw Refusal(Status::service_unavailable,
+                  "this publisher cannot reach most gateways; try again, or try another");
+  }
+  Caller marked = caller;
+  marked.takes_gzip = false;
+  marked.respond = [respond = caller.respond](Response response) {
+    if (response.result() != Status::ok) return respond(std::move(response));
+    respond(json_response(std::move(response.body().insert(1, R"("stale":true,)"))));
+  };
+  answer_from_log(target, subject, marked);
+}
+
+void Api::answer_from_log(const Target& target, const Subject& subject, const Caller& caller) {
   constexpr int kUsualResultSteps = 10;
   constexpr int kUsualOutlineSteps = 300;
   const Route route = route_of(target);

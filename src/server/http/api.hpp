@@ -75,7 +75,9 @@ class Api {
   /// `last` is the view's newest result in any form.
   history::Subject subject_of(const Target& target, const Choice& choice, Version last) const;
   void route_live(const Target& target, const std::vector<Choice>& choices, const Caller& caller);
+  /// An answer about the present is marked or refused unless the view is live.
   void route_history(const Target& target, const history::Subject& subject, const Caller& caller);
+  void answer_from_log(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_spells(const Target& target, const history::Subject& subject, const Caller& caller);
   void route_related(const Target& target, const history::Subject& subject, const Caller& caller);
   Response describe_cluster(const users::Caller& who);

@@ -58,6 +58,22 @@ Text deflated(const Text& body) {
 
 }  // namespace
 
+void name_agreed_window(boost::beast::websocket::response_type& answer, std::string_view offers) {
+  constexpr auto kField = boost::beast::http::field::sec_websocket_extensions;
+  constexpr std::string_view kWindow = "server_max_window_bits";
+  const std::string agreed{answer[kField]};
+  if (agreed.empty() || agreed.find(kWindow) != std::string::npos) return;
+  // Beast answers the first such offer.
+  const boost::beast::http::ext_list offered{offers};
+  const auto offer = std::find_if(offered.begin(), offered.end(), [](const auto& extension) {
+    return boost::beast::iequals(extension.first, "permessage-deflate");
+  });
+  for (const auto& [name, value] : offer->second) {
+    if (boost::beast::iequals(name, kWindow))
+      answer.set(kField, agreed + "; " + std::string{kWindow} + "=15");
+  }
+}
+
 bool agrees_to_deflate(const boost::beast::websocket::response_type& answer) {
   const boost::beast::http::ext_list agreed{
       answer[boost::beast::http::field::sec_websocket_extensions]};

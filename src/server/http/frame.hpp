@@ -19,6 +19,9 @@ struct Frame {
 /// with the largest window (RFC 7692).
 bool agrees_to_deflate(const boost::beast::websocket::response_type& answer);
 
+/// RFC 7692, section 7.1.2.1, has the answer name a window that was offered. Beast leaves out 15.
+void name_agreed_window(boost::beast::websocket::response_type& answer, std::string_view offers);
+
 /// With `may_deflate`, a long body is compressed, once for all of the thread's screens.
 Frame frame_of(publisher::Outgoing message, bool may_deflate);
 

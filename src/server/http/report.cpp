@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
-#include <boost/url/url.hpp>
 #include <memory>
 #include <set>
 #include <utility>
@@ -14,12 +13,13 @@
 #include "http/report_csv.hpp"
 #include "screen/encode.hpp"
 #include "screen/json.hpp"
+#include "screen/query.hpp"
 
 namespace comove::http {
 namespace {
 
 namespace json = boost::json;
-using Query = std::vector<std::pair<std::string, std::string>>;
+using screen::Query;
 
 constexpr std::int64_t kDaySeconds = 86'400;
 /// The day on which clocks go back.
@@ -57,6 +57,7 @@ class Report : public std::enable_shared_from_this<Report> {
   Report(const Target& target, Span span, Inquire inquire, Respond respond)
       : view_(target.text("view")),
         is_csv_(target.choice("format", "json", "csv")),
+        has_csv_(target.choice("with_csv", "false", "true")),
         span_(span),
         inquire_(std::move(inquire)),
         respond_(std::move(respond)),
@@ -78,14 +79,10 @@ class Report : public std::enable_shared_from_this<Report> {
   void note(const std::string& words) { fields_["notes"].get_array().emplace_back(words); }
 
   /// A part that the log does not have is noted as `lacking`. Any other failure is the report's.
-  void ask(const std::string& path, const Query& query, const std::string& lacking, Take take) {
-    boost::urls::url target;
-    target.set_path(path);
-    for (const auto& [name, value] : query) {
-      if (!value.empty()) target.params().append({name, value});
-    }
-    inquire_(std::string{target.buffer()}, [self = shared_from_this(), lacking,
-                                            take](Response got) {
+  void ask(const std::string& path, Query query, const std::string& lacking, Take take) {
+    std::erase_if(query, [](const auto& parameter) { return parameter.second.empty(); });
+    inquire_(screen::target_of(path, query), [self = shared_from_this(), lacking,
+                                              take](Response got) {
       if (got.result() != Status::ok && (got.result() != Status::not_found || lacking.empty())) {
         return self->respond_(std::move(got));
       }
@@ -164,17 +161,24 @@ class Report : public std::enable_shared_from_this<Report> {
       note_unmatched(books);
       fields_["total"] = std::move(pnl->at("total"));
     }
-    if (!is_csv_) return respond_(json_response(screen::compact(fields_)));
-    Response response = make_response(Status::ok, "text/csv; charset=utf-8", report_csv(fields_));
+    if (!is_csv_ && !has_csv_) return respond_(json_response(screen::compact(fields_)));
+    std::string csv = report_csv(fields_);
+    if (!is_csv_) fields_["csv"] = csv;
+    Response response = is_csv_
+                            ? make_response(Status::ok, "text/csv; charset=utf-8", std::move(csv))
+                            : json_response(screen::compact(fields_));
     const absl::Time middle = absl::FromUnixSeconds((span_.from + span_.to) / 2);
+    // The audit trail knows an export by this header.
     response.set(Field::content_disposition,
-                 absl::FormatTime(R"(attachment; filename="comove-report-%F.csv")", middle,
-                                  absl::UTCTimeZone()));
+                 !is_csv_ ? "inline"
+                          : absl::FormatTime(R"(attachment; filename="comove-report-%F.csv")",
+                                             middle, absl::UTCTimeZone()));
     respond_(std::move(response));
   }
 
   std::string view_;
   bool is_csv_;
+  bool has_csv_;
   Span span_;
   Inquire inquire_;
   Respond respond_;

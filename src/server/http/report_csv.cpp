@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "history/csv.hpp"
+#include "documents/spreadsheet.hpp"
 #include "screen/json.hpp"
 
 namespace comove::http {
@@ -39,7 +39,7 @@ void add(const Row& row, std::string& out) {
 std::string cell(const json::value& thing, std::string_view field) {
   const json::value* value = thing.as_object().if_contains(field);
   if (value == nullptr || value->is_null()) return "";
-  return value->is_string() ? history::text_cell(value->get_string()) : screen::compact(*value);
+  return value->is_string() ? documents::text_cell(value->get_string()) : screen::compact(*value);
 }
 
 std::string time_cell(const json::value& thing, std::string_view field) {
@@ -55,10 +55,10 @@ std::string names_cell(const json::value& thing, std::string_view field) {
   std::string text;
   for (const json::value& each : list->get_array()) {
     if (!text.empty()) text += ", ";
-    if (text.size() > kLongestList) return history::text_cell(text + "...");
+    if (text.size() > kLongestList) return documents::text_cell(text + "...");
     text += std::string_view{(each.is_object() ? each.at("symbol") : each).as_string()};
   }
-  return history::text_cell(text);
+  return documents::text_cell(text);
 }
 
 Row alert_row(const json::value& alert) {
@@ -111,7 +111,7 @@ Row event_row(const json::value& event, const json::value& report) {
           .time = time_cell(event, "version"),
           .kind = cell(event, "kind"),
           .group = cell(event, "id"),
-          .size = cell(event, "size"),
+          .size = cell(event, event.at("size") == 0 ? "size_before" : "size"),
           .names = names_cell(event, "sample"),
           .view = cell(report, "view")};
 }
@@ -124,7 +124,7 @@ std::string report_csv(const json::value& report) {
   };
   std::string out{kHeader};
   for (const json::value& note : part("notes")) {
-    add({.section = "note", .text = history::text_cell(note.as_string())}, out);
+    add({.section = "note", .text = documents::text_cell(note.as_string())}, out);
   }
   for (const json::value& alert : part("alerts")) add(alert_row(alert), out);
   for (const json::value& book : part("books")) add(book_row(book, report), out);

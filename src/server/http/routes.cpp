@@ -47,8 +47,8 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
     {Route::kRule, kRead, "/v1/rules/*", ""},
     {Route::kAlerts, kRead, "/v1/alerts", "after limit"},
     {Route::kInbox, kRead, "/v1/inbox",
-     "kind rule book view state from to lasts burst grouped before limit"},
-    {Route::kReport, kRead, "/v1/report", "day from to view format"},
+     "kind rule book view state from to lasts burst through grouped before limit"},
+    {Route::kReport, kRead, "/v1/report", "day from to view format with_csv"},
     {Route::kDestinations, kRead, "/v1/destinations", ""},
     {Route::kDestination, kRead, "/v1/destinations/*", ""},
 });

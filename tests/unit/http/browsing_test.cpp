@@ -64,6 +64,41 @@ TEST_F(BrowsingTest, EveryKindOfGapIsToldApart) {
   EXPECT_EQ(get("/v1/results/1010?or_later=true", 404).at("cause"), "not yet");
 }
 
+TEST_F(BrowsingTest, ASpellEndsAtEveryGapButOneWithoutQuotes) {
+  site.log.seal(1000);
+  site.publish(to_version(1000));
+  wire::Result extras;
+  extras.add_gaps()->set_after(1000);
+  extras.mutable_gaps(0)->set_until(1002);
+  site.publish(to_version(1003), 3, extras);
+  site.publish(to_version(1006));
+  const std::string search = "/v1/groups?symbol=S0&symbol=S1&from=1000&to=1007";
+  EXPECT_EQ(gaps(search), "1001-1002 no quotes; 1004-1005 never computed; 1007-1007 not yet; ");
+  EXPECT_EQ(get(search).at("spells"), parse(R"([{"from":1006,"to":1006,"group":1},
+                                                 {"from":1000,"to":1003,"group":1}])"));
+  EXPECT_EQ(get(search + "&limit=1").at("earlier"), 1003);
+  EXPECT_EQ(gaps(search + "&limit=1"), "1004-1005 never computed; 1007-1007 not yet; ");
+}
+
+TEST_F(BrowsingTest, EveryUnavailableLatestIsAStaleMessage) {
+  site.publish(to_version(1000));
+  wire::Result& ending = site.log.endings.emplace_back();
+  ending.set_view("default");
+  ending.set_follows(1000);
+  ending.set_version(1001);
+  site.log.set_views({"other"});
+  site.run_until([&] { return site.publisher().outlook().ending("default") != nullptr; });
+  site.log.go_away();
+  site.run_until([&] { return !site.publisher().outlook().has_quorum(); });
+  for (const std::string view : {"default", "other", "never"}) {
+    const boost::json::value answer = get("/v1/latest?view=" + view, 503);
+    EXPECT_EQ(answer.at("type"), "stale") << view;
+    EXPECT_EQ(answer.at("reason"), "no quorum") << view;
+  }
+  EXPECT_EQ(get("/v1/latest?view=default", 503).at("last_version"), 1000);
+  get("/v1/related?view=default&symbol=S0", 503);
+}
+
 TEST_F(BrowsingTest, HistoryIsWholeUnlessGroupsAreAskedForOrTheVeryVersion) {
   site.log.seal(1000);
   site.publish(to_version(1000));

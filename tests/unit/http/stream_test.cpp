@@ -189,6 +189,19 @@ TEST(Stream, LongResultsAreCompressedForAScreenThatOffersTheLargestWindow) {
   EXPECT_FALSE(reads_long_results(offer));
 }
 
+TEST(Frame, AnAgreementNamesTheWindowThatWasOffered) {
+  constexpr auto kField = boost::beast::http::field::sec_websocket_extensions;
+  const auto agreement = [](std::string_view offers) {
+    boost::beast::websocket::response_type answer;
+    answer.set(kField, "permessage-deflate");
+    name_agreed_window(answer, offers);
+    return std::string{answer[kField]};
+  };
+  EXPECT_EQ(agreement("x-other, permessage-deflate; server_max_window_bits=15"),
+            "permessage-deflate; server_max_window_bits=15");
+  EXPECT_EQ(agreement("permessage-deflate; client_max_window_bits"), "permessage-deflate");
+}
+
 TEST(Frame, ALongBodyIsCompressedOnceAndAShortOneNever) {
   const auto body = std::make_shared<const std::string>(50'000, 'x');
   EXPECT_EQ(frame_of({"a", body}, false).back, body);

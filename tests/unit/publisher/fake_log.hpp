@@ -120,6 +120,7 @@ class FakeLog final : public Role {
   }
 
   void accept(std::unique_ptr<Link>&& link, const wire::Hello& /*hello*/) override {
+    if (is_away_) return link.reset();
     Link& caller = *links_.emplace_back(std::move(link));
     caller.set_handlers({.on_message =
                              [this, &caller](wire::Message& message) {
@@ -135,6 +136,15 @@ class FakeLog final : public Role {
   }
 
   void describe(wire::NodeStatus& /*status*/) const override {}
+
+  /// Closes every link, and takes no new one.
+  void go_away() {
+    is_away_ = true;
+    followers_.clear();
+    catalog_followers_.clear();
+    followed_lists.clear();
+    links_.clear();
+  }
 
   std::vector<wire::Step> steps;
   std::vector<wire::Result> endings;
@@ -260,6 +270,7 @@ class FakeLog final : public Role {
   }
 
   Env& env_;
+  bool is_away_ = false;
   wire::Settings settings_;
   std::uint64_t settings_serial_ = 1;
   std::map<std::string, std::int64_t> newest_;

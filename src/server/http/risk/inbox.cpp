@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <limits>
 #include <utility>
 
@@ -63,6 +64,7 @@ Inbox::Filter filter_in(const Target& target, const users::Caller& who) {
                        .from = target.number("from", 0, screen::kMaxVersion).value_or(0),
                        .to = target.number("to", 0, screen::kMaxVersion).value_or(kLastId),
                        .burst = target.number("burst", 0, kLastId)};
+  if (const auto through = target.number("through", 0, kLastId)) filter.through = *through;
   for (const std::string_view word : split(target.text("kind"), ',')) {
     filter.kinds.insert(risk::parse_alert_kind(word));
   }
@@ -122,6 +124,12 @@ json::object describe_burst(const Inbox::Burst& burst) {
           {"from", burst.back()->alert->version()}};
 }
 
+/// The one with the largest figure, or the newest of those.
+const Inbox::Item& worst_of(const Inbox::Burst& burst) {
+  return *std::ranges::max(burst, {},
+                           [](const Inbox::Item* item) { return std::abs(item->alert->value()); });
+}
+
 json::object describe_item(const Inbox& inbox, const Inbox::Item& item, const wire::Alert& whole) {
   json::object fields = risk::describe_alert(whole);
   fields["state"] = kStates.at(static_cast<std::size_t>(item.state));
@@ -154,6 +162,11 @@ json::object describe_page(const Inbox& inbox, const Inbox::Filter& filter, cons
     bytes += whole.members().size();
     json::object own = describe_item(inbox, *rows[row], whole);
     if (paging.is_grouped) own["together"] = describe_burst(bursts[row]);
+    if (paging.is_grouped && bursts[row].size() > 1) {
+      const wire::Alert worst = log.whole(*worst_of(bursts[row]).alert);
+      bytes += worst.members().size();
+      own["worst"] = risk::describe_alert(worst);
+    }
     alerts.push_back(std::move(own));
   }
   fields["alerts"] = std::move(alerts);
@@ -213,7 +226,7 @@ void RiskApi::handle_inbox(const Request& request, const Target& target, const A
       limit_in(target)};
   std::optional<Marking> marking;
   if (!only_reads(request)) {
-    for (const char* name : {"grouped", "before", "limit"}) {
+    for (const char* name : {"grouped", "before", "limit", "through"}) {
       if (!target.text(name).empty()) throw Error("{} goes only with GET", name);
     }
     marking = marking_in(request.body(), env_.wall_clock(), asked);

@@ -7,8 +7,8 @@
 #include <ranges>
 #include <vector>
 
-#include "base/csv.hpp"
 #include "documents/documents.hpp"
+#include "documents/spreadsheet.hpp"
 #include "events/outline.hpp"
 #include "screen/json.hpp"
 #include "wire/members.hpp"
@@ -83,10 +83,10 @@ std::string as_csv(std::span<const Book> books, Version to) {
   std::string text = "\ufeffbook,owner,from,to,gain,overnight,net,gross\r\n";
   for (const auto& [row, sums] : books) {
     text += fmt::format("{},{},{},{},{:.2f},{:.2f},{:.2f},{:.2f}\r\n",
-                        csv_cell(documents::name_of(row->head->id())),
-                        csv_cell(row->head->book.owner()), count(std::min(row->from, to)),
-                        count(to), cents(sums.gain), cents(sums.overnight), cents(sums.stake.net),
-                        cents(sums.stake.gross));
+                        documents::text_cell(documents::name_of(row->head->id())),
+                        documents::text_cell(row->head->book.owner()),
+                        count(std::min(row->from, to)), count(to), cents(sums.gain),
+                        cents(sums.overnight), cents(sums.stake.net), cents(sums.stake.gross));
   }
   return text;
 }
