@@ -1,5 +1,7 @@
 #include "cli/gap_filler.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <map>
 
@@ -36,6 +38,7 @@ void GapFiller::take(const screen::Message& message) {
   last_ = message.to;
   if (timer_) return;
   first_ = next_ = message.from;
+  page_steps_ = kPageSteps;
   timer_ = env_.after(0s, [this] { fill_page(); });
 }
 
@@ -46,28 +49,55 @@ void GapFiller::fill_page() {
     has_moved = cluster.has_value();
     if (cluster) step_ = std::chrono::seconds{cluster->at("step").as_int64()};
   } else {
-    const Version to = std::min(last_, next_ + (kPageSteps - 1) * step_);
+    const Version to = std::min(last_, next_ + (page_steps_ - 1) * step_);
     const auto page = ask("/v1/results", to);
     const auto events = page ? ask("/v1/events", to) : std::nullopt;
     has_moved = events && show_page(*page, events->at("events").as_array());
     if (has_moved) next_ = to + step_;
+    if (has_moved && next_ <= last_ && page->at("results").as_array().empty()) pass_gap();
   }
   timer_.reset();
   if (next_ <= last_) timer_ = env_.after(has_moved ? 0s : kRetryPause, [this] { fill_page(); });
+}
+
+void GapFiller::pass_gap() {
+  const std::string from = std::to_string(count(next_));
+  const Publishers::Answer later =
+      publishers_.ask({.path = "/v1/results/" + from,
+                       .query = {{"view", view_}, {"or_later", "true"}, {"groups_first", "true"}}});
+  const Version to =
+      later.is_ok() ? std::min(last_, version_in(later.body, "version") - step_) : last_;
+  if (to < next_) return;
+  // Only a search of spells takes a range of any length.
+  const Publishers::Answer search = publishers_.ask(
+      {.path = "/v1/groups",
+       .query = {{"view", view_}, {"from", from}, {"to", std::to_string(count(to))}},
+       .symbols = {"-"}});
+  const json::value* gaps = search.body.if_contains("gaps");
+  if (gaps == nullptr || gaps->as_array().empty()) return;
+  const json::value& gap = gaps->at(0);
+  if (version_in(gap, "from") == next_ &&
+      show_page({{"results", json::array{}}, {"gaps", json::array(1, gap)}}, {})) {
+    next_ = version_in(gap, "to") + step_;
+  }
 }
 
 std::optional<json::object> GapFiller::ask(const std::string& path, std::optional<Version> to) {
   Publishers::Request request{.path = path};
   if (to) {
     request.query = {{"from", std::to_string(count(next_))}, {"to", std::to_string(count(*to))}};
-    if (!view_.empty()) request.query["view"] = view_;
+    request.query["view"] = view_;
   }
   const Publishers::Answer answer = publishers_.ask(request);
-  if (!answer.is_ok() && answer.may_pass) return {};
-  return answer.value();
+  const bool may_shrink = answer.is_too_long && page_steps_ > 1;
+  if (answer.is_ok() || !(answer.may_pass || may_shrink)) return answer.value();
+  if (!may_shrink) spdlog::warn("waiting for history: {}", answer.reason);
+  page_steps_ = std::max(page_steps_ / 2, 1);
+  return {};
 }
 
 bool GapFiller::show_page(const json::object& page, const json::array& events) {
+  on_page_();
   std::map<Version, const json::object*> parts;
   for (const json::value& result : page.at("results").as_array()) {
     parts[version_in(result, "version")] = &result.as_object();

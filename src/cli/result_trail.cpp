@@ -24,13 +24,26 @@ json::array mark_of(const json::object& result) {
   return {result.at("version"), cell_of(result, "digest").c_str(), std::llround(decided_ms * 100)};
 }
 
+/// The part that only a restore changes.
+std::string identity_in(const std::string& log) { return log.substr(0, log.find('-')); }
+
+/// For a result that history does not give. Only a restore voids one, and retention does not.
+std::optional<bool> is_only_out_of_sight(const json::value& mark, const std::string& log,
+                                         const Publishers::Answer& range) {
+  if (!range.is_ok()) return {};
+  if (!log.empty() && identity_in(cell_of(range.body, "log")) == identity_in(log)) return true;
+  const json::value& first = range.body.at("first");
+  return range.body.at("deleted_before").as_bool() &&
+         (first.is_null() || version_of(mark) < first.as_int64());
+}
+
 /// Nothing if no publisher can say. `waits` counts those for versions that history has yet to
 /// reach.
 std::optional<bool> stands(const json::value& mark, Publishers& publishers, const std::string& view,
-                           int& waits) {
+                           const std::string& log, int& waits) {
   const std::string version = std::to_string(version_of(mark));
-  Publishers::Request request{.path = "/v1/results", .query = {{"from", version}, {"to", version}}};
-  if (!view.empty()) request.query["view"] = view;
+  const Publishers::Request request{.path = "/v1/results",
+                                    .query = {{"view", view}, {"from", version}, {"to", version}}};
   while (true) {
     const Publishers::Answer answer = publishers.ask(request);
     if (!answer.is_ok() && answer.may_pass) return {};
@@ -40,16 +53,19 @@ std::optional<bool> stands(const json::value& mark, Publishers& publishers, cons
       return mark_of(results[0].as_object()) == mark;
     }
     const json::value& cause = answer.body.at("gaps").at(0).at("cause");
-    if (cause != "not yet" || ++waits > kMostWaits) {
-      return cause == "deleted" || cause == "view not in force";
+    if (cause == "deleted" || cause == "view not in force") {
+      return is_only_out_of_sight(mark, log,
+                                  publishers.ask({.path = "/v1/range", .query = {{"view", view}}}));
     }
+    if (cause != "not yet" || ++waits > kMostWaits) return false;
     std::this_thread::sleep_for(kWait);
   }
 }
 
 }  // namespace
 
-ResultTrail::ResultTrail(json::array marks) : marks_(std::move(marks)) {
+ResultTrail::ResultTrail(json::array marks, std::string log)
+    : marks_(std::move(marks)), log_(std::move(log)) {
   for (const json::value& mark : marks_) std::ignore = version_of(mark);
 }
 
@@ -64,21 +80,28 @@ void ResultTrail::add(const screen::Message& result) {
   }
 }
 
+Version ResultTrail::newest() const {
+  return marks_.empty() ? Version{} : to_version(version_of(marks_.back()));
+}
+
 void ResultTrail::drop_after(Version version) {
   while (!marks_.empty() && version_of(marks_.back()) > count(version)) marks_.pop_back();
 }
 
-ResultTrail::Verdict ResultTrail::check(Publishers& publishers, const std::string& view) const {
+ResultTrail::Verdict ResultTrail::check(Publishers& publishers, const std::string& view,
+                                        const std::string& log) {
+  if (!log.empty() && log == log_) return {};
   Verdict verdict;
   int waits = 0;
   for (const json::value& mark : marks_ | std::views::reverse) {
-    const std::optional<bool> is_there = stands(mark, publishers, view, waits);
+    const std::optional<bool> is_there = stands(mark, publishers, view, log_, waits);
     if (!is_there) return {.is_known = false};
     if (*is_there && !verdict.void_after) break;
     // The oldest mark is that of the first result.
     verdict.void_after = to_version(version_of(mark) - (*is_there ? 0 : 1));
     if (*is_there) break;
   }
+  if (!verdict.void_after) log_ = log;
   return verdict;
 }
 

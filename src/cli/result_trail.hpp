@@ -23,18 +23,24 @@ class ResultTrail {
 
   ResultTrail() = default;
   /// Throws unless these are marks.
-  explicit ResultTrail(boost::json::array marks);
+  ResultTrail(boost::json::array marks, std::string log);
 
   void add(const screen::Message& result);
   void drop_after(Version version);
 
-  /// Compares the marks with history, from the newest back to one that stands.
-  Verdict check(Publishers& publishers, const std::string& view) const;
+  /// Compares the marks with history, from the newest back to one that stands, unless they have
+  /// stood in this `log` before. That is as /v1/range has just given it, or empty.
+  Verdict check(Publishers& publishers, const std::string& view, const std::string& log);
 
+  /// The version of the last result, or 0.
+  Version newest() const;
   const boost::json::array& marks() const { return marks_; }
+  /// The one in which they last stood, if that is known.
+  const std::string& log() const { return log_; }
 
  private:
   boost::json::array marks_;
+  std::string log_;
 };
 
 }  // namespace comove::cli

@@ -17,6 +17,7 @@
 #include "cli/watch_outputs.hpp"
 #include "cluster/cluster_file.hpp"
 #include "screen/client.hpp"
+#include "screen/encode.hpp"
 #include "screen/json.hpp"
 #include "screen/text.hpp"
 #include "system/open_files.hpp"
@@ -26,6 +27,9 @@ namespace {
 
 constexpr Duration kSettlePeriod = 200ms;
 constexpr Duration kAskingPeriod = 200ms;
+constexpr Duration kCheckDelay = 1s;
+/// No log is stopped, restored, founded and given new results so soon.
+constexpr Duration kLogLifetime = 500ms;
 
 struct WatchFlags {
   std::string cluster;
@@ -84,20 +88,21 @@ class Watcher {
     bool is_in_doubt = true;
     /// It is about to start again, and what it brings meanwhile is dropped.
     Handle restart;
+    /// The check that a stale message has put off.
+    Handle checking;
   };
 
   void follow(const std::string& view) {
     screen::Client::Options options{
-        .view = view, .publishers = screen::publisher_addresses(cluster_), .first = first_};
+        .view = view.empty() && position_ ? position_->first_view() : view,
+        .publishers = screen::publisher_addresses(cluster_),
+        .first = first_};
     // A saved position could not say which graphs are still to come.
     options.groups_first = flags_.groups_first || (!flags_.json && !position_ && !writer_);
     if (position_) options.after = position_->after(view);
     if (flags_.after && !options.after) options.after = to_version(*flags_.after);
     streams_.erase(view);
     Stream& stream = streams_[view];
-    if (publishers_) {
-      stream.filler.emplace(env_, *publishers_, view, std::bind_front(&Watcher::show, this, view));
-    }
     stream.client.emplace(
         env_, cluster_, options,
         screen::Client::Handlers{.on_message = std::bind_front(&Watcher::take, this, view),
@@ -110,18 +115,81 @@ class Watcher {
     using Type = screen::Message::Type;
     Stream& stream = streams_.at(view);
     if (stream.restart) return;
+    if (!turn_) {
+      turn_began_ = env_.now();
+      turn_ = env_.after(0s, [this] { turn_.reset(); });
+    }
+    // History is asked about the stream's view by name, since another may become the first.
+    const std::string& name = stream.client->view();
+    if (name.empty()) return show(view, message);
+    if (position_ && view.empty()) position_->set_first_view(name);
+    if (publishers_ && !stream.filler) {
+      stream.filler.emplace(env_, *publishers_, name, std::bind_front(&Watcher::show, this, view),
+                            std::bind_front(&Watcher::restart_if_log_changed, this, view));
+    }
     const bool is_stale = message.type == Type::kStale;
     stream.is_in_doubt |= is_stale || message.type == Type::kSkipped;
-    if (position_ && stream.is_in_doubt && (!is_stale || may_have_history(message))) {
-      const ResultTrail::Verdict verdict = position_->trail(view).check(*publishers_, view);
-      if (verdict.void_after) show_restored(view, *verdict.void_after);
-      if (verdict.void_after || (!verdict.is_known && !is_stale)) {
-        stream.restart = env_.after(0s, [this, view] { follow(std::string{view}); });
-        return;
-      }
-      stream.is_in_doubt = is_stale;
+    stream.checking.reset();
+    if (position_ && is_stale && may_have_history(message)) {
+      // History may be out too, so every view's notice goes first.
+      stream.checking = env_.after(kCheckDelay, [this, view] {
+        if (check(view)) take_place(view);
+      });
+    } else if (position_ && !is_stale && stream.is_in_doubt) {
+      if (!check(view)) return restart(view);
+      stream.is_in_doubt = false;
     }
-    stream.filler ? stream.filler->take(message) : show(view, message);
+    screen::Message aged = message;
+    if (message.type == Type::kResult && position_) {
+      aged.age += env_.now() - turn_began_;
+      aged.late |= aged.age > screen::kLateAfter;
+    }
+    stream.filler ? stream.filler->take(aged) : show(view, aged);
+  }
+
+  /// False if no publisher can say.
+  bool read_log(const std::string& name) {
+    if (!log_.empty() && env_.now() < log_read_at_ + kLogLifetime) return true;
+    const Publishers::Answer range =
+        publishers_->ask({.path = "/v1/range", .query = {{"view", name}}});
+    log_ = cell_of(range.body, "log");
+    log_read_at_ = env_.now();
+    return range.is_ok() || !range.may_pass;
+  }
+
+  /// Whether the view's results are known to stand. It tells of those that are void.
+  bool check(const std::string& view) {
+    if (streams_.at(view).restart) return false;
+    const std::string& name = streams_.at(view).client->view();
+    // It is read first, so that a restore during the check is not taken for checked.
+    if (!read_log(name)) return false;
+    const ResultTrail::Verdict verdict = position_->trail(view).check(*publishers_, name, log_);
+    if (!verdict.void_after) return verdict.is_known;
+    show_restored(view, *verdict.void_after);
+    restart(view);
+    return false;
+  }
+
+  /// For a view that is stale from the start: whatever comes next is to be recorded.
+  void take_place(const std::string& view) {
+    if (position_->after(view) || flags_.after) return;
+    const Publishers::Answer range = publishers_->ask(
+        {.path = "/v1/range", .query = {{"view", streams_.at(view).client->view()}}});
+    if (!range.is_ok()) return;
+    const std::int64_t* last = range.body.at("last").if_int64();
+    position_->rewind(view, to_version(last != nullptr ? *last : 0));
+  }
+
+  /// Results of a restored log would vouch for the void ones before them.
+  void restart_if_log_changed(const std::string& view) {
+    if (!position_) return;
+    const bool is_known = read_log(streams_.at(view).client->view());
+    if (!is_known || log_ != position_->trail(view).log()) restart(view);
+  }
+
+  void restart(const std::string& view) {
+    Stream& stream = streams_.at(view);
+    stream.restart = env_.after(0s, [this, view] { follow(std::string{view}); });
   }
 
   void show_restored(const std::string& view, Version after) {
@@ -149,16 +217,26 @@ class Watcher {
   void show(const std::string& view, const screen::Message& message) {
     using Type = screen::Message::Type;
     if (streams_.at(view).restart || (flags_.count > 0 && results_[view] == flags_.count)) return;
+    const bool moves =
+        position_ && (message.type == Type::kResult || message.type == Type::kSkipped);
+    if (moves && !position_->after(view)) {
+      // Or a kill would make it start anew, at a later version.
+      position_->rewind(view, message.from - 1s);
+      settle();
+    }
+    if (message.type == Type::kStale && message.to == Version{} && position_) {
+      // The stream knows only the results of this run.
+      if (const Version last = position_->trail(view).newest(); last != Version{}) {
+        return show(view,
+                    {.type = Type::kStale, .from = last, .to = last, .reason = message.reason});
+      }
+    }
     if (writer_) {
       write_to_topic(*writer_, view, message);
     } else {
       print(view, flags_.json ? screen::encode(message) : screen::to_text(message));
     }
-    if (position_ && (message.type == Type::kResult || message.type == Type::kSkipped)) {
-      const bool is_first = !position_->after(view);
-      position_->advance(view, message);
-      if (is_first) timer_ = env_.after(0s, [this] { settle(); });
-    }
+    if (moves) position_->advance(view, message);
     if (message.type == Type::kResult && ++results_[view] == flags_.count &&
         ++finished_ == results_.size()) {
       env_.stop();
@@ -236,6 +314,12 @@ class Watcher {
   std::uint64_t alerts_shown_ = 0;
   Handle asking_;
   Handle timer_;
+  /// A check holds up the loop, and with it the messages that were given their ages in this turn.
+  Handle turn_;
+  Instant turn_began_;
+  /// As /v1/range gave it. One reading serves all views, since their breaks come together.
+  std::string log_;
+  Instant log_read_at_;
 };
 
 }  // namespace

@@ -1,7 +1,11 @@
 #include "cli/watch_outputs.hpp"
 
+#include <dirent.h>
+#include <sys/file.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/json/parse.hpp>
 #include <cstdio>
 #include <cstring>
@@ -10,6 +14,7 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "cli/collection.hpp"
 #include "screen/json.hpp"
 
 namespace comove::cli {
@@ -17,6 +22,9 @@ namespace comove::cli {
 namespace json = boost::json;
 
 namespace {
+
+/// The parts of a position file that have an entry for each view.
+constexpr std::array kTables{"views", "marks", "logs"};
 
 void write(kafka::Writer& writer, const std::string& view, const std::string& key,
            std::string text) {
@@ -53,55 +61,83 @@ void write_to_topic(kafka::Writer& writer, const std::string& view,
   }
 }
 
-PositionFile::PositionFile(std::string path, const std::string& cluster)
-    : path_(std::move(path)), cluster_(cluster) {
-  if (std::filesystem::exists(path_) && !std::filesystem::is_empty(path_)) {
-    std::ifstream file{path_};
-    try {
-      const json::value saved = json::parse(std::string{std::istreambuf_iterator{file}, {}});
-      cluster_ = saved.at("cluster").as_string();
-      for (const auto& [view, version] : saved.at("views").as_object()) {
-        views_[view] = version.as_int64();
-      }
-      for (const auto& [view, marks] : saved.at("marks").as_object()) {
-        trails_[view] = ResultTrail{marks.as_array()};
-      }
-      if (saved.as_object().contains("alert")) last_alert_ = saved.at("alert").as_int64();
-    } catch (const std::exception&) {
-      throw Error("{} is no position that `comove watch` has saved", path_);
+PositionFile::PositionFile(std::string path, std::string cluster)
+    : path_(std::move(path)), cluster_(std::move(cluster)) {
+  const json::object saved = read();
+  try {
+    for (const auto& [view, version] : saved.at("views").as_object()) {
+      views_[view] = version.as_int64();
     }
+    for (const auto& [view, marks] : saved.at("marks").as_object()) {
+      trails_[view] = {marks.as_array(), cell_of(saved.at("logs").as_object(), view)};
+    }
+    first_view_ = cell_of(saved, "first_view");
+    if (saved.contains("alert")) last_alert_ = saved.at("alert").as_int64();
+  } catch (const std::exception&) {
+    throw Error("{} is no position that `comove watch` has saved", path_);
   }
-  if (cluster_ != cluster) throw Error("{} is a position in another cluster, {}", path_, cluster_);
   save();
 }
 
+json::object PositionFile::read() const {
+  json::object saved{{"cluster", cluster_}, {"views", json::object{}}, {"marks", json::object{}}};
+  if (std::filesystem::exists(path_) && !std::filesystem::is_empty(path_)) {
+    std::ifstream file{path_};
+    boost::system::error_code ignored;
+    const json::value found = json::parse(std::string{std::istreambuf_iterator{file}, {}}, ignored);
+    saved = found.is_object() ? found.get_object() : json::object{};
+  }
+  saved.emplace("logs", json::object{});
+  const auto is_table = [&](const char* key) { return saved[key].is_object(); };
+  if (!saved["cluster"].is_string() || !std::ranges::all_of(kTables, is_table)) {
+    throw Error("{} is no position that `comove watch` has saved", path_);
+  }
+  if (const std::string cluster = cell_of(saved, "cluster"); cluster != cluster_) {
+    throw Error("{} is a position in another cluster, {}", path_, cluster);
+  }
+  return saved;
+}
+
 std::optional<Version> PositionFile::after(const std::string& view) const {
-  const json::value* version = views_.if_contains(view);
-  return version != nullptr ? std::optional{to_version(version->as_int64())} : std::nullopt;
+  const auto found = views_.find(view);
+  return found != views_.end() ? std::optional{to_version(found->second)} : std::nullopt;
 }
 
 void PositionFile::advance(const std::string& view, const screen::Message& message) {
-  views_[view] = count(message.to);
   if (message.type == screen::Message::Type::kResult) trails_[view].add(message);
-  has_moved_ = true;
+  move(view, message.to);
 }
 
 void PositionFile::rewind(const std::string& view, Version version) {
-  views_[view] = count(version);
   trails_[view].drop_after(version);
-  has_moved_ = true;
+  move(view, version);
+}
+
+void PositionFile::move(const std::string& view, Version version) {
+  views_[view] = count(version);
+  moved_.insert(view);
 }
 
 void PositionFile::pass_alert(std::int64_t id) {
   last_alert_ = id;
-  has_moved_ = true;
+  has_passed_alert_ = true;
 }
 
 void PositionFile::save() {
-  json::object saved{{"cluster", cluster_}, {"views", views_}};
-  json::object& marks = saved["marks"].emplace_object();
-  for (const auto& [view, trail] : trails_) marks[view] = trail.marks();
-  if (last_alert_) saved["alert"] = *last_alert_;
+  // The file itself is replaced, so its folder holds the lock.
+  const std::string folder = std::filesystem::absolute(path_).parent_path();
+  const std::unique_ptr<DIR, int (*)(DIR*)> lock{opendir(folder.c_str()), closedir};
+  if (!lock || flock(dirfd(lock.get()), LOCK_EX) != 0) {
+    throw Error("cannot write {}: {}", path_, std::strerror(errno));
+  }
+  json::object saved = read();
+  for (const std::string& view : moved_) {
+    saved["views"].as_object()[view] = views_.at(view);
+    saved["marks"].as_object()[view] = trails_[view].marks();
+    saved["logs"].as_object()[view] = trails_[view].log();
+    if (view.empty()) saved["first_view"] = first_view_;
+  }
+  if (has_passed_alert_) saved["alert"] = *last_alert_;
   const std::string text = screen::compact(saved) + "\n";
   const std::string draft = path_ + ".new";
   const std::unique_ptr<FILE, int (*)(FILE*)> file{std::fopen(draft.c_str(), "w"), std::fclose};
@@ -109,7 +145,8 @@ void PositionFile::save() {
       fsync(fileno(file.get())) != 0 || std::rename(draft.c_str(), path_.c_str()) != 0) {
     throw Error("cannot write {}: {}", path_, std::strerror(errno));
   }
-  has_moved_ = false;
+  moved_.clear();
+  has_passed_alert_ = false;
 }
 
 }  // namespace comove::cli

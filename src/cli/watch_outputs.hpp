@@ -3,6 +3,7 @@
 #include <boost/json/object.hpp>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cli/result_trail.hpp"
@@ -22,26 +23,36 @@ void write_restored(kafka::Writer& writer, const std::string& view, Version afte
 class PositionFile {
  public:
   /// Throws Error if the file is there and is no position in that cluster.
-  PositionFile(std::string path, const std::string& cluster);
+  PositionFile(std::string path, std::string cluster);
 
   std::optional<Version> after(const std::string& view) const;
   void advance(const std::string& view, const screen::Message& message);
   void rewind(const std::string& view, Version version);
-  const ResultTrail& trail(const std::string& view) { return trails_[view]; }
+  /// The view that an empty name has stood for, or empty.
+  const std::string& first_view() const { return first_view_; }
+  void set_first_view(const std::string& name) { first_view_ = name; }
+  ResultTrail& trail(const std::string& view) { return trails_[view]; }
   std::optional<std::int64_t> last_alert() const { return last_alert_; }
   void pass_alert(std::int64_t id);
-  bool has_moved() const { return has_moved_; }
+  bool has_moved() const { return !moved_.empty() || has_passed_alert_; }
 
-  /// A kill or a power cut leaves the old file or the new.
+  /// A kill or a power cut leaves the old file or the new. It writes only what has moved, so
+  /// followers of other views may share the file.
   void save();
 
  private:
+  boost::json::object read() const;
+  void move(const std::string& view, Version version);
+
   std::string path_;
   std::string cluster_;
-  boost::json::object views_;
+  std::string first_view_;
+  std::map<std::string, std::int64_t> views_;
   std::map<std::string, ResultTrail> trails_;
   std::optional<std::int64_t> last_alert_;
-  bool has_moved_ = false;
+  /// Since it was last saved.
+  std::set<std::string> moved_;
+  bool has_passed_alert_ = false;
 };
 
 }  // namespace comove::cli

@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from dataclasses import dataclass, replace
+from typing import TypeVar
 
 from comove.messages import Graph, Groups, GroupsFirstMessage, Heartbeat, Result, Skipped, Stale
 
@@ -17,9 +18,10 @@ MAX_AWAITED = 64
 
 Incoming = GroupsFirstMessage | Heartbeat
 Shown = list[GroupsFirstMessage]
+SomeGroups = TypeVar("SomeGroups", bound=Groups)
 
 
-def aged(result: Groups, seconds: float) -> Groups:
+def aged(result: SomeGroups, seconds: float) -> SomeGroups:
     """The result as it is that much later."""
     # A float of today's Unix time is exact only to a microsecond, so the rest is noise.
     age_ms = math.ceil(round(result.age_ms + seconds * 1000, 3))
