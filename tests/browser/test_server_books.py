@@ -167,6 +167,8 @@ def test_a_saved_book_keeps_the_positions_that_no_instrument_matches(page, marke
         page.use_positions()
         page.press("b")
     page.click("#add-book" if is_in_use else "#use-and-save")
+    page.choose("unmatched", "Count")
+    page.click("#use-and-save")
     page.await_text("#book-saver .caution", "gross 850 (85%): BP LN")
     page.click("#book-send")
     page.await_text("#saved-books .lacking", "85%")

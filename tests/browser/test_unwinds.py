@@ -16,6 +16,8 @@ def cluster(market, model, tmp_path_factory):  # noqa: F811
         book = {"positions": dict.fromkeys(LONGS, 2e6) | dict.fromkeys(SHORTS, -1e6)}
         assert ask(running, "PUT", "/v1/books/crowded", book)[0] == 201
         running.run("factors", "load", model)
+        longs = {"symbols": LONGS + SYMBOLS[30:50], "residual": True}
+        assert ask(running, "PUT", "/v1/views/longs", longs)[0] == 201
         running.run("feed", market)
         yield running
 
@@ -48,6 +50,16 @@ def test_an_unwind_has_two_sides(page, cluster):
     page.await_text(".ranks .falling", f"+{2 * len(group['falling']):#.3g}M")
     assert page.text(".ranks .rising") == f"−{len(rising):#.3g}M"
     assert page.text(".ranks .unwind").startswith("−")
+
+
+def test_a_name_that_falls_with_a_group_that_only_falls_moves_with_it(page, cluster):
+    results = get(cluster, f"/v1/results?view=longs&from={UNWOUND - 1200}&to={UNWOUND + 1200}")
+    version, group = next(
+        (result["version"], group) for result in results["results"] for group in result["groups"]
+        if group["falling"] == group["members"] and set(group["members"]) < set(LONGS))
+    page.visit(cluster, f"?view=longs&at={version}&group={group['id']}")
+    moving_with = wait_for(lambda: page.texts("#related .with .symbol"))
+    assert set(LONGS) - set(group["members"]) <= set(moving_with)
 
 
 def test_a_residual_list_view_is_made(page, cluster):

@@ -55,6 +55,7 @@ async function complaining(work) {
 
 async function load() {
   byId("report").hidden = true;
+  offer(undefined);
   setText(part(document.body, "span"), "");
   const known = await (cluster ? api.cluster() : start());
   if (!day.validity.valid) return;
@@ -64,10 +65,17 @@ async function load() {
     .report(asked)
     .finally(() => setText(part(document.body, "span"), ""));
   if (!day.validity.valid || JSON.stringify(asked) !== JSON.stringify(wanted())) return;
-  history.replaceState(null, "", `?day=${day.value}`);
+  history.replaceState(null, "", `?${new URLSearchParams({ day: day.value, view: view.value })}`);
   const span = `${moment(report.from, 0)} to ${moment(report.to, report.from)} ${zone(report.to)}`;
   setText(part(document.body, "span"), span);
   showReport(report, known);
+  offer(new File([report.csv], `comove-report-${day.value}.csv`, { type: "text/csv" }));
+}
+
+/** @param {File | undefined} file It came with the page, so both have the same figures. */
+function offer(file) {
+  byId("download").toggleAttribute("disabled", !file);
+  byId("download").onclick = () => file && save(file, file.name);
 }
 
 async function start() {
@@ -86,10 +94,9 @@ async function start() {
 
 restoreTheme();
 restoreZone();
-day.onchange = view.onchange = () => loading.soon();
+day.onchange = view.onchange = () => {
+  offer(undefined);
+  loading.soon();
+};
 byId("print").onclick = () => print();
-byId("download").onclick = () =>
-  complaining(async () =>
-    save(await api.risk.reportCsv(wanted()), `comove-report-${day.value}.csv`),
-  );
 loading.now();

@@ -56,6 +56,8 @@ export class Screen {
   #context;
   /** The largest group of a view opens by itself, once. */
   #opensLargest = true;
+  /** @type {number | undefined} The group that has opened so. */
+  #offered;
   /**
    * If the open group was reached as a new crowd, the members that it last had. The panel goes
    * wherever most of them go. At first they are only the event's sample.
@@ -302,16 +304,19 @@ export class Screen {
     this.#drawn = result;
     const isEdited =
       !isPast && before?.view === result.view && before.definition !== result.definition;
+    // A crowd soon leaves an emerging view, and the user has not asked for this one.
+    const isOver = !isPast && result.emerging && id === this.#offered;
     if (listed && since === undefined) this.#open(id, listed.since);
     else if (listed && listed.since !== since) {
       this.#open(undefined);
       toast(`That group is not listed here. The #${id} of this version is another.`);
-    } else if (isEdited && id !== undefined && !listed) {
+    } else if ((isEdited || isOver) && id !== undefined && !listed) {
       [this.#opensLargest, this.#crowd] = [true, null];
       this.#navigation.open(undefined);
-    } else if (this.#opensLargest && result.groups.length > 0)
+    } else if (this.#opensLargest && result.groups.length > 0) {
+      this.#offered = id === undefined ? result.groups[0].id : undefined;
       this.#open(id ?? result.groups[0].id, since);
-    else return true;
+    } else return true;
     return false;
   }
 
@@ -366,7 +371,11 @@ export class Screen {
     const editor = new ListEditor({
       source: () => ({ ...this.#source, context: this.#context, books: this.#positions.books }),
       learnSymbols: () => this.#source.symbols.require(),
-      saved: (id) => this.#showView(id),
+      saved: (id) => {
+        this.#showView(id);
+        // What was saved has no past.
+        this.#navigation.go({ at: undefined });
+      },
       dropped: (id) => {
         const { cluster } = this.#source;
         // The stream may already have taken it out of the cluster's views.
@@ -522,7 +531,7 @@ export class Screen {
 
   /** @param {Partial<Place>} place */
   #goToGroup(place) {
-    this.#crowd = null;
+    [this.#crowd, this.#offered] = [null, undefined];
     this.#learn({ asked: "" });
     this.#navigation.go({ since: undefined, ...place });
   }
@@ -532,7 +541,7 @@ export class Screen {
    * @param {number | undefined} id
    */
   #choose(id) {
-    this.#crowd = null;
+    [this.#crowd, this.#offered] = [null, undefined];
     this.#context = { ...this.#context, asked: "" };
     this.#open(id);
   }

@@ -263,10 +263,10 @@ function waitsAfter(files, picked) {
 }
 
 const LONGS = "Symbol,Value/XOM,80000/CVX,65000";
-const TYPED = "As of 4 Jan/Symbol,Name,Type,Qty,Value/XOM,Exxon,Kauf,8,80/CVX,Chevron,Kauf,6,65";
-const PRICED = "Symbol,Ccy,Value/XOM,USD,80/CVX,USD,65";
+const TYPED = "As of 4 Jan/Symbol,Name,Type,Qty,Value/XOM,Exxon,Kauf,8,80/CVX,Chevron,Kauf,6,-65";
+const PRICED = "Symbol,Ccy,Value/XOM,USD,80/CVX,USD,-65";
 const SIDED = "Side,Symbol,Value/Long,XOM,80/,CVX,65";
-const CODED = "Symbol,Art,Long Qty,Value/XOM,1,8,80/CVX,1,6,65";
+const CODED = "Symbol,Art,Long Qty,Value/XOM,1,8,80/CVX,1,6,-65";
 for (const [first, picked, next, waits] of [
   [LONGS, {}, `${LONGS}/KO,5`, []],
   [LONGS, {}, `${LONGS}/Ticker,Market Value/KO,5`, ["table"]],
@@ -287,7 +287,7 @@ for (const [first, picked, next, waits] of [
   ["Side,Symbol,Value/Long,XOM,80", {}, SIDED, ["confirm"]],
   ...["Short Qty", "Short MV", "IsShort", "Flag"].flatMap((heading) =>
     ["", "0", "0.00", "-"].map((none) => {
-      const first = `Symbol,${heading},Value/XOM,${none},80/CVX,${none},65`;
+      const first = `Symbol,${heading},Value/XOM,${none},80/CVX,${none},-65`;
       return [first, SIGN, `${first}/KO,1,5`, ["side"]];
     }),
   ),
@@ -300,7 +300,8 @@ for (const [first, picked, next, waits] of [
   test(`after ${first}, ${next} waits for ${waits.join() || "nothing"}`, () => {
     for (const key of waits) assert.ok(waitsAfter([first, next], picked).includes(key));
     if (waits.length === 0) assert.deepEqual(waitsAfter([first, next], picked), []);
-    assert.deepEqual(waitsAfter([first, next, next], picked), []);
+    const namesShorts = /Short positions|Kauf,-1|Short( Qty| MV)?,Value/.test(next);
+    assert.deepEqual(waitsAfter([first, next, next], picked), namesShorts ? ["side"] : []);
   });
 }
 
@@ -344,7 +345,7 @@ test("currencies that were accepted apart are asked about together", () => {
 });
 
 test("multipliers that were left out while all were 1 are asked about when one is not", () => {
-  const plain = "Symbol,Quantity,Price,Multiplier/XOM,5,80,1/CVX,3,65,1.00";
+  const plain = "Symbol,Quantity,Price,Multiplier/XOM,5,80,1/CVX,-3,65,1.00";
   const sized = `${plain}/KO,2,7,100`;
   assert.deepEqual(waitsAfter([plain, `${plain}/KO,2,7,1`], SIGN), []);
   assert.deepEqual(waitsAfter([plain, sized], SIGN), ["factor"]);
@@ -353,12 +354,17 @@ test("multipliers that were left out while all were 1 are asked about when one i
 
 test("the first minus in any column that is not used is asked about", () => {
   for (const heading of ["Quantity", "Position", "Net Position", "Weight", "Sign"]) {
-    const long = `Symbol,${heading},Market Value/XOM,9000,1000/CVX,2000,300`;
+    const long = `Symbol,${heading},Market Value/XOM,9000,1000/CVX,2000,300/KO,1,-1`;
     const short = long.replace("2000", "-5000");
     const picked = { ...SIGN, amount: 2, price: -1 };
     assert.deepEqual(waitsAfter([long, long], picked), [], heading);
     assert.deepEqual(waitsAfter([long, short], picked), ["side"], heading);
   }
+});
+
+test("a file that has no short, and more than the columns in use, is asked about each time", () => {
+  const named = "Symbol,Name,Value/XOM,Exxon,80/CVX,Chevron,65";
+  assert.deepEqual(waitsAfter([named, named], SIGN), ["side"]);
 });
 
 test("counting what the feed lacks counts no total", () => {

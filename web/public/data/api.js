@@ -324,9 +324,9 @@ export class Api {
     return this.put(pathOfView(name), definition, revision);
   }
 
-  /** @param {ListView} view It is dropped only if it is still like this. */
-  dropView({ id, revision }) {
-    return this.drop(pathOfView(id), revision);
+  /** @param {string} id */
+  dropView(id) {
+    return this.drop(pathOfView(id));
   }
 
   /**
@@ -346,9 +346,30 @@ export class Api {
     await this.#change(path, { method: "PATCH", body: JSON.stringify(body) }, query);
   }
 
-  /** @type {(path: string, revision: number) => Promise<void>} */
-  async drop(path, revision) {
-    await this.#change(path, { method: "DELETE", headers: { "If-Match": `"${revision}"` } });
+  /** @type {(path: string) => Promise<void>} */
+  async drop(path) {
+    await this.overwrite(path, { method: "DELETE" }).catch((error) => {
+      if (!isRefusal(error, NOT_FOUND)) throw error;
+    });
+  }
+
+  /**
+   * Changes what is there now, which trades may be changing all the time. The condition keeps a
+   * copy that a paused publisher takes later from undoing a newer change.
+   * @type {(path: string, change: Change) => Promise<Blob>}
+   */
+  async overwrite(path, change) {
+    for (let races = 0; ; races += 1) {
+      const { revision } = await this.json(
+        path,
+        path.startsWith("/v1/books/") ? { brief: "true" } : {},
+      );
+      try {
+        return await this.#change(path, { ...change, headers: { "If-Match": `"${revision}"` } });
+      } catch (error) {
+        if (!isRefusal(error, CHANGED) || races === MAX_RACES) throw error;
+      }
+    }
   }
 
   /**

@@ -71,6 +71,10 @@ export class EventLog {
       this.#trim();
     }
     this.#first = Math.min(range.first ?? 0, version);
+    // It may have been read before the first result was known.
+    if (this.to && !range.deleted_before && this.from < this.#first && this.#first <= this.to) {
+      [this.from, this.gaps] = [this.#first, clip(this.gaps, this.#first)];
+    }
     if (range.deleted_before) this.#forgetBefore(range.first_detail ?? this.#first);
     if (version === this.#version && version <= this.to) return;
     const jumps = version !== this.#version;

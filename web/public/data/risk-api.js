@@ -38,7 +38,8 @@
  * @typedef {{id: number, kind: string, rule: string, view: string, version: number, text: string,
  *   book?: string, group?: number, other_groups?: number[], value?: number, usual_days?: number,
  *   state: string, until?: number, lasts: boolean, ended?: number, burst: number,
- *   together?: {count: number, open: number, books: number, from: number}}} RuleAlert
+ *   together?: {count: number, open: number, books: number, from: number},
+ *   worst?: {text: string, value?: number}}} RuleAlert
  */
 
 /**
@@ -62,7 +63,7 @@
 /**
  * @typedef {{from: number, to: number, view: string, version: number | null, alerts: RuleAlert[],
  *   total: {gain: number} | null, books: BookGain[], groups: Group[], events: GroupEvent[],
- *   notes: string[]}} Report
+ *   notes: string[], csv: string}} Report
  */
 
 export class RiskApi {
@@ -84,9 +85,10 @@ export class RiskApi {
     return this.#api.json(pathOf("books", id));
   }
 
-  /** @type {(name: string, body: object, revision?: number) => Promise<SavedBook>} */
-  putBook(name, body, revision) {
-    return this.#api.put(pathOf("books", name), body, revision);
+  /** @type {(name: string, body: object, replaces: boolean) => Promise<unknown>} */
+  putBook(name, body, replaces) {
+    const [path, change] = [pathOf("books", name), { method: "PUT", body: JSON.stringify(body) }];
+    return replaces ? this.#api.overwrite(path, change) : this.#api.put(path, body);
   }
 
   /** @type {(view: string, version: number, asked: RankingAsked, limit: number) => Promise<Ranking>} */
@@ -109,8 +111,8 @@ export class RiskApi {
   }
 
   /** @type {(kind: "books" | "rules", entry: Entry) => Promise<void>} */
-  drop(kind, { id, revision }) {
-    return this.#api.drop(pathOf(kind, id), revision);
+  drop(kind, { id }) {
+    return this.#api.drop(pathOf(kind, id));
   }
 
   /** @returns {Promise<{name: string}[]>} */
@@ -135,12 +137,7 @@ export class RiskApi {
 
   /** @type {(day: Query) => Promise<Report>} */
   report(day) {
-    return this.#api.json("/v1/report", day);
-  }
-
-  /** @type {(day: Query) => Promise<Blob>} */
-  reportCsv(day) {
-    return this.#api.table("/v1/report", day);
+    return this.#api.json("/v1/report", { ...day, with_csv: "true" });
   }
 }
 

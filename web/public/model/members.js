@@ -56,8 +56,8 @@ export class Directory {
   }
 
   /**
-   * The exact symbol, then symbols that start with the text, then names that contain it. Members
-   * of a group come first within each.
+   * The exact symbol, then symbols that start with the text, then names that do, and then names
+   * that contain it. Members of a group come first within each.
    * @param {string} text
    * @param {Group[]} groups
    * @param {Iterable<string>} carried The feed's symbols.
@@ -69,19 +69,23 @@ export class Directory {
     if (!wanted) return [];
     const groupOf = new Map(groups.flatMap((group) => group.members.map((one) => [one, group])));
     /** @type {Match[][]} */
-    const [exact, starting, named] = [[], [], []];
+    const [exact, starting, beginning, named] = [[], [], [], []];
     for (const symbol of new Set([...groupOf.keys(), ...carried, ...this.#instruments.keys()])) {
       const instrument = this.get(symbol);
       const upper = symbol.toUpperCase();
       let tier = upper === wanted ? exact : starting;
       if (!upper.startsWith(wanted)) tier = named;
+      if (tier === named && instrument.name.toUpperCase().startsWith(wanted)) tier = beginning;
       if (tier.length >= limit) continue;
       if (tier === named && !instrument.name.toUpperCase().includes(wanted)) continue;
       tier.push({ ...instrument, group: groupOf.get(symbol) });
     }
     // Of symbols that differ only in case, the one that was typed is first, and then the plain one.
     const rank = (/** @type {Match} */ { symbol }) => [wanted, text.trim()].lastIndexOf(symbol);
-    return [...exact.sort((a, b) => rank(b) - rank(a)), ...starting, ...named].slice(0, limit);
+    return [...exact.sort((a, b) => rank(b) - rank(a)), ...starting, ...beginning, ...named].slice(
+      0,
+      limit,
+    );
   }
 }
 
@@ -104,12 +108,13 @@ export function turnover(before, after) {
  * @param {Map<string, string> | null} carried The feed's symbols by their keys, if known.
  * @returns {{id?: number, text: string}}
  */
-export function whereIs(symbol, { result, stale, pending }, carried, keyOf = anyCase) {
+export function whereIs(symbol, { result, stale, pending, history }, carried, keyOf = anyCase) {
   if (!result || pending !== undefined) return { text: "no result to look in" };
   const id = result.groups.find(({ members }) => holds(members, symbol, keyOf))?.id;
   const was = stale ? "was " : "";
   if (id !== undefined) return { id, text: `${was}in #${id}` };
-  const isAbsent = carried && !carried.has(keyOf(symbol));
+  // The feed forgets a symbol that has stopped quoting.
+  const isAbsent = !history && carried && !carried.has(keyOf(symbol));
   const none = `${was}in no group${result.definition ? " of this list" : ""}`;
   return { text: isAbsent ? "not seen in the feed" : none };
 }

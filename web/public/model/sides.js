@@ -13,14 +13,14 @@ export function sideIn({ falling }) {
   return (symbol) => (!falling ? "" : fallen.has(symbol) ? FALLING : RISING);
 }
 
-/** @type {(group: Group, symbols: string[]) => string} Such as "▲ A B  ▼ C". */
-export function sidesText(group, symbols) {
-  if (!group.falling) return symbols.join(" ");
+/** @type {(group: Group, symbols: string[], most: number) => string[]} Such as "▲ A B" and "▼ C". */
+export function sidesOf(group, symbols, most) {
+  if (!group.falling) return [symbols.slice(0, most).join(" ")];
   const sideOf = sideIn(group);
-  return [RISING, FALLING]
-    .map((side) => [side, ...symbols.filter((symbol) => sideOf(symbol) === side)])
-    .flatMap((words) => (words.length > 1 ? words.join(" ") : []))
-    .join("  ");
+  return [RISING, FALLING].flatMap((side) => {
+    const own = symbols.filter((symbol) => sideOf(symbol) === side);
+    return own.length > 0 ? [side, ...own.slice(0, most)].join(" ") : [];
+  });
 }
 
 /** @param {Group} group Gives each side's median move in basis points, or else the group's. */

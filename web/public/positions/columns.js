@@ -1,9 +1,9 @@
 // The parts that a sheet's columns play. Plain headings give a proposal, and the user decides.
 
-import { PRICES, SYMBOLS, unitsIn } from "./headings.js";
-import { currencyOf, isAmbiguous, isNumber, markOf, signOf } from "./numbers.js";
+import { MINOR_CURRENCY, PRICES, SYMBOLS, isAside, unitsIn } from "./headings.js";
+import { currencyOf, isAmbiguous, isNumber, markOf, parseNumber, signOf } from "./numbers.js";
 
-/** @import { Kind } from "./headings.js" */
+/** @import { Heading, Kind } from "./headings.js" */
 /** @import { Sheet } from "./sheet.js" */
 /** @import { Row } from "./table.js" */
 
@@ -35,6 +35,7 @@ export const [LABELS, SYMBOLS_TOO] = [0, 1];
 export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
 
 export const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
+const WEIGHT = /weight|(%|pct|percent) *(of )?(nav|aum|portfolio|fund)/i;
 
 /**
  * @param {Sheet} sheet
@@ -61,7 +62,6 @@ export function propose({ headings, rows, titles, separator }, picked, hasNews =
     NONE;
   const cellsOf = (/** @type {number} */ at) => rows.flatMap(({ cells }) => cells[at] || []);
   const varies = (/** @type {string[]} */ texts) => new Set(texts.filter(Boolean)).size > 1;
-  const isSigned = (/** @type {number} */ at) => cellsOf(at).some((cell) => signOf(cell) === -1);
 
   offer("symbol", best("symbol", SYMBOLS), of("symbol").length === 0 && "Which holds the symbols?");
   const inMoney = of("value or shares").filter((at) => headings[at].oneCurrency);
@@ -79,16 +79,18 @@ export function propose({ headings, rows, titles, separator }, picked, hasNews =
   offer("price", price, needsPrice && "Which price makes money of it, if any?");
   for (const [at, role] of FACTORS.entries()) {
     const isDue = at === 0 || choices[FACTORS[at - 1]] !== NONE;
-    const asks = isDue && choices.price !== NONE && of("factor").length > at;
+    const asks =
+      isDue && choices.price !== NONE && factorsIn({ headings, rows }, choices).length > at;
     offer(role, NONE, asks && "Does a multiplier or a rate apply?");
   }
 
   const money = [choices.amount, choices.price].filter((at) => at !== NONE);
   const scale = money.reduce((product, at) => product * (headings[at].scale ?? NaN), 1);
-  const isTitled = unitsIn(titles).length > 0;
-  offer("scale", scale || 1, (!scale || isTitled) && "In what unit are the values?");
-
   const paid = money.at(-1) ?? NONE;
+  const hasUnit =
+    unitsIn(titles).length > 0 || minorCurrenciesIn({ headings, rows }, paid).length > 0;
+  offer("scale", scale || 1, (!scale || hasUnit) && "In what unit are the values?");
+
   const isMixed = of("currency").some((at) => varies(cellsOf(at))) && !headings[paid]?.oneCurrency;
   const asksCurrency = isMixed || varies(cellsOf(paid).map(currencyOf));
   offer("currency", NONE, asksCurrency && "Are the values in one currency?");
@@ -96,14 +98,7 @@ export function propose({ headings, rows, titles, separator }, picked, hasNews =
   offer("only", NONE);
   offer("fill", NONE);
 
-  // Any column or remark that is not used could mark the shorts, in words that nobody foresaw.
-  const used = [choices.symbol, choices.book, choices.shorts, ...money];
-  const hasRemarks = titles.length > 0 || rows.some(({ cells }) => !cells[choices.amount]);
-  const hasMore = headings.some((_, at) => !used.includes(at));
-  const namesShorts = remarksOf({ titles, rows }, choices).some((text) => SHORT.test(text));
-  const isOpen =
-    choices.shorts === NONE &&
-    (hasMore || namesShorts || (hasRemarks && !isSigned(choices.amount)));
+  const isOpen = hasUnusedParts({ headings, titles, rows }, choices);
   const [side = NONE, another] = of("side");
   const asksSide = hasNews || (side === NONE && isOpen) || another !== undefined;
   offer("side", side, asksSide && "What marks a short? Check the totals.");
@@ -112,6 +107,82 @@ export function propose({ headings, rows, titles, separator }, picked, hasNews =
   const question = unclear && `Does ${unclear} hold thousands or decimals?`;
   offer("decimals", mark === "," ? COMMA : POINT, question);
   return { choices, open };
+}
+
+/**
+ * Whether a new layout has anything that could mark the shorts.
+ * @type {(sheet: Pick<Sheet, "headings" | "titles" | "rows">, choices: Choices) => boolean}
+ */
+function hasUnusedParts(sheet, choices) {
+  const { symbol, book, amount, price, shorts } = choices;
+  if (shorts !== NONE) return false;
+  const remarks = remarksOf(sheet, choices);
+  const isSigned = sheet.rows.some(({ cells }) => signOf(cells[amount] ?? "") === -1);
+  return (
+    sheet.headings.some((_, at) => ![symbol, book, amount, price].includes(at)) ||
+    remarks.some((text) => !isSigned || SHORT.test(text))
+  );
+}
+
+/**
+ * Whether the value's sign may miss shorts, by the rule on which `comove books` refuses a file. Any
+ * column or remark that is not used could mark them, in words that nobody foresaw.
+ * @type {(sheet: Pick<Sheet, "headings" | "titles" | "rows">, choices: Choices) => boolean}
+ */
+export function mayHideShorts({ headings, titles, rows }, choices) {
+  const { symbol, book, amount, price, shorts, side } = choices;
+  if (side !== NONE || shorts !== NONE) return false;
+  const used = [symbol, book, amount, price, ...FACTORS.map((role) => choices[role])];
+  const others = [...headings.keys()].filter((at) => !used.includes(at));
+  /** @type {(cell: string, heading: Heading) => boolean} */
+  const marksShort = (cell, { kind, text }) =>
+    /^(shorts?|sell|sold|ss)$/i.test(cell) ||
+    ((kind === "shares" || WEIGHT.test(text)) && signOf(cell.replace("%", "")) === -1) ||
+    (/short(?!.*term)/i.test(text) && (!!signOf(cell) || /^(y|yes|true|x)$/i.test(cell)));
+  const signs = rows.map(({ cells }) => signOf(cells[amount] ?? ""));
+  const isMarked = rows.some(
+    ({ cells }, row) =>
+      signs[row] === 1 && others.some((at) => marksShort(cells[at] ?? "", headings[at])),
+  );
+  const remarks = remarksOf({ titles: [], rows }, choices);
+  if (isMarked || remarks.some((text) => SHORT.test(text))) return true;
+  const isTitled = titles.some(({ cells }) => SHORT.test(cells.join(" ")));
+  const isSigned = rows.some(({ cells }, row) => signs[row] === -1 && !isSummary(cells[symbol]));
+  return !isSigned && (others.length > 0 || remarks.length > 0 || isTitled);
+}
+
+/** @param {string} [symbol] */
+const isSummary = (symbol) => !symbol || /\b(cash|(sub)?totals?|sum)\b/i.test(symbol);
+
+/**
+ * Any column of numbers that its heading does not explain may be a multiplier or a rate.
+ * @type {(sheet: Pick<Sheet, "headings" | "rows">, choices: Choices) => number[]}
+ */
+export function factorsIn({ headings, rows }, { symbol, amount, price }) {
+  const scales = (/** @type {string} */ cell) => {
+    const number = parseNumber(cell, ".") ?? parseNumber(cell, ",") ?? 1;
+    return number > 0 && number !== 1;
+  };
+  return [...headings.keys()].filter((at) => {
+    const { kind, text } = headings[at];
+    if (kind === "factor") return true;
+    const isUnexplained =
+      ["other", "loose value", "value or shares"].includes(kind) && !isAside(text);
+    return (
+      isUnexplained &&
+      ![symbol, amount, price].includes(at) &&
+      rows.some(({ cells }) => scales(cells[at] ?? ""))
+    );
+  });
+}
+
+/** @type {(sheet: Pick<Sheet, "headings" | "rows">, paid: number) => string[]} Such as GBX. */
+export function minorCurrenciesIn({ headings, rows }, paid) {
+  if (headings[paid]?.oneCurrency) return [];
+  const columns = [...headings.keys()].filter((at) => headings[at].kind === "currency");
+  const named = new Set(columns.flatMap((at) => rows.flatMap(({ cells }) => cells[at] || [])));
+  // Several are a question of their own.
+  return named.size === 1 ? [...named].filter((cell) => MINOR_CURRENCY.test(cell)) : [];
 }
 
 /** @type {(sheet: Pick<Sheet, "titles" | "rows">, choices: Choices) => string[]} */

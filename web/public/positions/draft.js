@@ -1,6 +1,6 @@
 // A file on its way to being used: its tables, and what the user has said of them.
 
-import { NONE, propose } from "./columns.js";
+import { NONE, mayHideShorts, propose } from "./columns.js";
 import { groundsOf, usesOf } from "./grounds.js";
 import { unitsIn } from "./headings.js";
 import { UNREADABLE, currencyOf, signOf } from "./numbers.js";
@@ -18,6 +18,7 @@ import { readSheets } from "./sheet.js";
  * @property {Partial<Choices>} picked
  * @property {Answers} answers
  * @property {Ticks} ticks
+ * @property {boolean} [isToBeSaved] The user has asked to save it as the cluster's books.
  */
 
 /**
@@ -122,6 +123,8 @@ export function recall({ sheets, western }, layouts) {
   const news = [...(unseen.get("sides") ?? []), ...(unseen.get("uses") ?? [])];
   const reopened = [...unseen.keys()];
   if (unseen.has("uses")) reopened.push("side", ...(picked.shorts === NONE ? ["shorts"] : []));
+  // No confirmation of another file can say that this one has no shorts.
+  if (mayHideShorts(read.sheets[table], choices)) reopened.push("side");
   const held = Object.entries(picked).filter(([role]) => !reopened.includes(role));
   // A word keeps its meaning, but what a gap means depends on the words around it.
   const said = Object.entries(answers).filter(([key]) => key !== "side:" || news.length === 0);

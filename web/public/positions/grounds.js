@@ -2,7 +2,7 @@
 
 import { anyCase } from "../model/spelling.js";
 import { BY_SECTIONS, FACTORS, NONE, SHORT, SYMBOLS_TOO } from "./columns.js";
-import { decimalsOf, remarksOf } from "./columns.js";
+import { decimalsOf, factorsIn, minorCurrenciesIn, remarksOf } from "./columns.js";
 import { entriesOf } from "./entries.js";
 import { currencyOf, isNumber, parseNumber, signOf } from "./numbers.js";
 
@@ -86,14 +86,18 @@ export function groundsOf(sheet, choices) {
     return [...minus, ...marks].map((mark) => `${at} ${mark}`);
   });
   const remarks = remarksOf(sheet, choices).flatMap((text) => wordsIn(text) || []);
-  const scaling = [...headings.keys()].filter(
-    (at) => headings[at].kind === "factor" && cellsOf(at).some((cell) => !ONE.test(cell)),
+  const scaling = factorsIn(sheet, choices).filter((at) =>
+    cellsOf(at).some((cell) => !ONE.test(cell)),
   );
   const unused = FACTORS.filter((role) => choices.price !== NONE && choices[role] === NONE);
   const leftOut = scaling.filter((at) => FACTORS.every((role) => choices[role] !== at));
   return {
     ...Object.fromEntries(unused.map((role) => [role, leftOut.map(String)])),
     decimals: [mark ?? (unclear ? "unclear" : "")].filter(Boolean),
+    // One currency in place of another may change the unit, either way.
+    scale: headings.some(({ kind }) => kind === "currency")
+      ? [minorCurrenciesIn(sheet, paid).join() || "whole"]
+      : [],
     currency: choices.currency === NONE ? currencies.filter(Boolean) : [],
     side: choices.side === NONE && choices.shorts === NONE ? [...remarks, ...labels] : [],
   };

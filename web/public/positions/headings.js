@@ -56,6 +56,15 @@ const FILLER = /^(in|of|s|net|currency|ccy|market|value|quantity|shares|last|pri
 const UNIT =
   /(?<![\d,.])0{3}|(?<!\d)1[,.']?00+s?\b|\b(?:thousand|[mb]illi|lakh|crore|tausend|(?:pence|cents|gbx|mn|mio|bn|tsd)\b)|(?:\p{Sc}|usd|eur|gbp|chf) ?(?:[kmb]|mm)\b|\b[kmt](?:usd|eur|gbp|chf)\b|[千万萬億亿]/iu;
 
+/** Hundredths of a currency, whose codes differ from its own in as little as a letter's case. */
+export const MINOR_CURRENCY = /^(GB[Xxp]|gbx|ZA[Cc]|IL[Aa]|USX|USd|KWF|pence|p)$/;
+const ASIDE =
+  /^(cost|basis|book|avg|average|entry|prior|previous|prev|open|high|low|bid|ask|change|chg|gain|loss|profit|pnl|pl|p|return|yield|weight|pct|percent|date|time|id|no|number|cusip|sedol|isin|code|line|row|account|acct|long|short|column)$/;
+
+/** @param {string} text Whether a heading says that its numbers multiply nothing. */
+export const isAside = (text) =>
+  wordsOf(text).some((word) => ASIDE.test(word)) && !/rate|fx|mult|factor|size/i.test(text);
+
 /** @param {string} text Whether it may say that amounts are in thousands, pence or the like. */
 const speaksOfUnit = (text) => UNIT.test(text);
 
@@ -86,7 +95,7 @@ export function readHeading(text) {
   const inside = wordsOf(text.match(bracketed)?.join(" ") ?? "");
   const strange = inside.some((word) => !isUnit(word) && !FILLER.test(word));
   const hasOtherUnit = scales.length === 0 && speaksOfUnit(text);
-  const isUnclear = strange || hasOtherUnit || scales.length > 1 || /GBp|000\D000/.test(text);
+  const isUnclear = strange || hasOtherUnit || scales.length > 1 || /GBp|ZAc|000\D000/.test(text);
   return {
     text,
     name,

@@ -87,10 +87,10 @@ export class Reading {
   /**
    * @param {Sheet} sheet
    * @param {Choices} choices
-   * @param {{answers: Answers, ticks: Ticks}} said
+   * @param {{answers: Answers, ticks: Ticks, isToBeSaved?: boolean}} said
    * @param {Feed} feed
    */
-  constructor(sheet, choices, { answers, ticks }, { carried, keyOf }) {
+  constructor(sheet, choices, { answers, ticks, isToBeSaved }, { carried, keyOf }) {
     [this.#answers, this.#ticks] = [answers, ticks];
     this.entries = entriesOf(sheet, choices, keyOf);
     const all = this.entries;
@@ -109,7 +109,19 @@ export class Reading {
       .filter((one) => isStranger(one) && (isTotal(one) || CASH_LABEL.test(one.symbol)))
       .map(({ id }) => id);
     const remark = carried ? "No instrument matches" : "The feed's symbols are not known yet";
-    this.#askAbout("unmatched", "No instrument", remark, isStranger, "out");
+    // The cluster's books need the positions among them, or every share of a book is too high.
+    if (isToBeSaved) {
+      const isSummary = (/** @type {Entry} */ { id }) => this.summaries.includes(id) && !ticks[id];
+      this.#drop(isSummary, "no instrument");
+    }
+    const asks = isToBeSaved ? "Count those that are positions, and untick any others. " : "";
+    this.#askAbout(
+      "unmatched",
+      "No instrument",
+      asks + remark,
+      isStranger,
+      asks ? undefined : "out",
+    );
     const kept = new Set(this.entries);
     const gone = before.filter((one) => !kept.has(one) && one.symbol && one.amount);
     this.unmatched = [...new Set(gone.map(({ symbol }) => symbol))];

@@ -1,3 +1,4 @@
+import { CHANGED, isRefusal, reasonOf } from "../data/api.js";
 import { counted, money } from "../model/format.js";
 import { labelOf, sharesIn } from "../model/list-views.js";
 import { nameFor, positionsOf } from "../model/rules.js";
@@ -16,7 +17,7 @@ const MAX_NAMED = 12;
 export class BookSaver {
   #dialog = /** @type {HTMLDialogElement} */ (byId("book-saver"));
   #shares = /** @type {HTMLTextAreaElement} */ (byId("book-shares"));
-  /** @type {{book: Book, name: string, isTicked: boolean}[]} */
+  /** @type {{book: Book, name: string, isTicked: boolean, savedAs?: string}[]} */
   #offers = [];
   /** @type {Map<string, SavedBook | LostBook>} The cluster's, by what this user calls them. */
   #saved = new Map();
@@ -85,10 +86,11 @@ export class BookSaver {
         const { held, gross } = offer.book.total;
         const former = this.#saved.get(offer.name);
         const replaced = former && "gross" in former ? money(former.gross) : "lost positions";
+        const fate = former ? `Replaces one of ${replaced}` : "New";
         setTexts(row, {
           label: offer.book.name || "The book",
           size: `${counted(held, "symbol")}, gross ${money(gross)}`,
-          fate: former ? `Replaces one of ${replaced}` : "New",
+          fate: offer.savedAs === offer.name && !offer.isTicked ? "Saved" : fate,
         });
         if (name.value !== offer.name) name.value = offer.name;
         [tick.checked, name.disabled] = [offer.isTicked, !offer.isTicked];
@@ -105,20 +107,28 @@ export class BookSaver {
   async #send(holdings) {
     const { api, context } = this.#host.source();
     const ticked = this.#offers.filter(({ isTicked }) => isTicked);
+    const saved = this.#saved;
     const typed = sharesIn(this.#shares.value);
     const shares = typed.filter((share) => share !== "nobody");
     if (new Set(ticked.map(({ name }) => name)).size < ticked.length) {
       throw new Error("two books have the same name");
     }
-    try {
-      for (const { book, name } of ticked) {
-        const positions = positionsOf(book, holdings.positions, context.carried ?? new Map());
-        const body = { positions, ...(typed.length > 0 && { shares }) };
-        await api.risk.putBook(name, body, this.#saved.get(name)?.revision);
+    for (const [done, offer] of ticked.entries()) {
+      const { book, name } = offer;
+      const positions = positionsOf(book, holdings.positions, context.carried ?? new Map());
+      const body = { positions, ...(typed.length > 0 && { shares }) };
+      try {
+        await api.risk.putBook(name, body, saved.has(name));
+      } catch (error) {
+        this.#show();
+        await this.#load().catch(() => {});
+        const isTaken = isRefusal(error, CHANGED) && !saved.has(name);
+        const cause = isTaken ? "a book of that name has been made meanwhile" : reasonOf(error);
+        throw new Error(
+          `${name}: ${cause}. Saved: ${done} of ${ticked.length}. Send saves those that are still ticked`,
+        );
       }
-    } catch (error) {
-      await this.#load();
-      throw error;
+      [offer.isTicked, offer.savedAs] = [false, name];
     }
     this.#dialog.close();
     this.#done();

@@ -91,8 +91,21 @@ export class BooksDialog {
         this.#host.newList(book.name, Object.keys(positions));
       });
     part(row, "drop").toggleAttribute("disabled", !book.may_manage);
-    offerDelete(part(row, "drop"), () =>
-      attempt(this.#dialog, () => api.risk.drop("books", book).finally(() => this.#load())),
+    offerDelete(
+      part(row, "drop"),
+      () => attempt(this.#dialog, () => api.risk.drop("books", book).finally(() => this.#load())),
+      () => this.#warnOfRules(id),
+    );
+  }
+
+  /** @param {string} id */
+  async #warnOfRules(id) {
+    const { api, cluster } = this.#host.source();
+    const rules = (await api.risk.rules().catch(() => [])).filter(({ book }) => book === id);
+    const names = rules.map((rule) => labelOf(rule.id, cluster)).join(", ");
+    setText(
+      part(this.#dialog, "error"),
+      names && `Without ${labelOf(id, cluster)}, these rules are no longer checked: ${names}.`,
     );
   }
 }

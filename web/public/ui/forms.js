@@ -24,16 +24,19 @@ export async function attempt(dialog, work) {
  * @param {HTMLElement} button
  * @param {[string, string]} labels Before the first press, and after it.
  * @param {() => void} act
+ * @param {() => void} [warn] Called at the first press.
  */
-export function confirmBy(button, [label, question], act) {
+export function confirmBy(button, [label, question], act, warn) {
   setText(button, label);
   button.onkeydown = ({ repeat }) => !repeat;
   button.onclick = ({ detail }) => {
     if (detail > 1) return;
-    if (button.textContent === question) act();
-    else setText(button, question);
+    if (button.textContent === question) return act();
+    setText(button, question);
+    warn?.();
   };
 }
 
-/** @type {(button: HTMLElement, drop: () => void) => void} */
-export const offerDelete = (button, drop) => confirmBy(button, ["Delete", "Really delete"], drop);
+/** @type {(button: HTMLElement, drop: () => void, warn?: () => void) => void} */
+export const offerDelete = (button, drop, warn) =>
+  confirmBy(button, ["Delete", "Really delete"], drop, warn);

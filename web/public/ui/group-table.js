@@ -2,7 +2,7 @@ import { duration, percent, period, signed, whole } from "../model/format.js";
 import { basisOf } from "../model/inbox.js";
 import { holds } from "../model/members.js";
 import { area } from "../model/plot.js";
-import { moveText, sidesText } from "../model/sides.js";
+import { moveText, sidesOf } from "../model/sides.js";
 import { SIZE_STEPS } from "../model/sizes.js";
 import { keepPlaces, steadyOrder, underPointer } from "../model/steady.js";
 import {
@@ -73,6 +73,7 @@ export class GroupTable {
     const digits = String(Math.max(0, ...this.order)).length;
     this.#rows.closest("main")?.style.setProperty("--id-digits", String(digits));
     byId("no-groups").hidden = !result || groups.size > 0;
+    setText(byId("no-groups"), noGroupText(result));
     showHeadings(result);
     if (result) setText(byId("size-span"), `Last ${period(SIZE_STEPS * result.step)}`);
   }
@@ -107,7 +108,8 @@ export class GroupTable {
     const before = history ? undefined : this.#orders.get(row);
     const counts = directory.sectors(members);
     const sectors = steadyOrder(before?.sectors ?? [], counts);
-    const symbols = keepPlaces(before?.symbols ?? [], members).slice(0, SYMBOLS_IN_ROW);
+    const placed = keepPlaces(before?.symbols ?? [], members);
+    const symbols = group.falling ? placed : placed.slice(0, SYMBOLS_IN_ROW);
     this.#orders.set(row, { sectors, symbols });
 
     const share = (/** @type {string} */ sector) => (counts.get(sector) ?? 0) / members.length;
@@ -116,11 +118,15 @@ export class GroupTable {
       "sector-name": sectors[0] ?? "",
       "sector-share": sectors.length > 0 ? percent(share(sectors[0])) : "",
       found: found.join(" "),
-      sample: sidesText(
-        group,
-        symbols.filter((other) => group.falling || !found.includes(other)),
-      ),
     });
+    const others = symbols.filter((other) => group.falling || !found.includes(other));
+    const sides = sidesOf(group, others, SYMBOLS_IN_ROW);
+    reconcile(
+      part(row, "sample"),
+      sides,
+      (_, at) => at,
+      (side, text, at) => setText(side, at > 0 ? `  ${text}` : text),
+    );
     setAttributes(part(row, "found"), { title: found.join(" ") });
     setAttributes(part(row, "sector"), {
       title: sectors.map((sector) => `${sector} ${percent(share(sector))}`).join("\n"),
@@ -131,6 +137,17 @@ export class GroupTable {
       segment.style.width = `${100 * share(sector)}%`;
     });
   }
+}
+
+/** @param {Result | undefined} result */
+function noGroupText(result) {
+  if (result?.emerging) return "No new crowd is forming at this threshold.";
+  const beyond = result?.market_neutral
+    ? " beyond the market"
+    : result?.residual
+      ? " beyond their factors"
+      : "";
+  return `No instruments move together${beyond} at this threshold.`;
 }
 
 /** @param {Result | undefined} result */

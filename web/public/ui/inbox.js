@@ -31,6 +31,10 @@ export class Inbox {
   #burst;
   /** Whether the user has asked for the next reading. Otherwise no row moves under the pointer. */
   #isAsked = false;
+  /** The newest id that the list has taken in. It takes in none that would come out of sight. */
+  #through = 0;
+  /** Whether the list waits for the pointer to leave. */
+  #isHeld = false;
   #problem = "";
   #host;
 
@@ -38,11 +42,12 @@ export class Inbox {
   constructor(host) {
     this.#host = host;
     this.#button.onclick = () => {
+      setText(part(this.#dialog, "error"), "");
       this.#dialog.showModal();
-      this.#turnTo([]);
+      this.#turnToTop();
       host.source().watch.renew();
     };
-    byId("inbox-filters").oninput = () => this.#turnTo([]);
+    byId("inbox-filters").oninput = byId("inbox-fresh").onclick = () => this.#turnToTop();
     // Enter would otherwise close the dialog.
     byId("inbox-filters").onkeydown = ({ key }) => key !== "Enter";
     byId("inbox-newer").onclick = () => this.#turnTo(this.#pages.slice(0, -1));
@@ -51,7 +56,7 @@ export class Inbox {
       if (next && next !== this.#pages.at(-1)) this.#turnTo([...this.#pages, next]);
     };
     byId("inbox-leave-burst").onclick = () => this.#openBurst(undefined);
-    this.#offerMarks(byId("inbox-all"), () => [{}, { through: this.#shown?.page.last }]);
+    this.#offerMarks(byId("inbox-all"), () => [{}, { through: this.#through }]);
   }
 
   show() {
@@ -59,6 +64,8 @@ export class Inbox {
     const before = this.#newest;
     this.#newest = newest;
     if (newest !== before && this.#dialog.open) this.#loading.soon();
+    byId("inbox-fresh").hidden =
+      !this.#shown || (!this.#isHeld && this.#shown.page.last <= this.#through);
     if (newest !== before && before) this.#notify(before.last);
     const open = newest?.open ?? 0;
     const badge = open > MOST_ON_BADGE ? `${MOST_ON_BADGE}+` : open || (problem && "?");
@@ -85,16 +92,33 @@ export class Inbox {
     this.#loading.now();
   }
 
+  #turnToTop() {
+    this.#entries.scrollTop = 0;
+    this.#turnTo([]);
+  }
+
   /** @param {number | undefined} burst */
   #openBurst(burst) {
     this.#burst = burst;
-    this.#turnTo([]);
+    this.#turnToTop();
+  }
+
+  /** Whether a new alert would come where the user sees it. */
+  get #isAtTop() {
+    return this.#pages.length === 0 && this.#entries.scrollTop === 0;
+  }
+
+  /** Whether the user may be about to act on what is shown. */
+  get #isPointedAt() {
+    const pointed = ":is(li, .marking):hover, :is(li, #inbox-all) :focus-visible";
+    return this.#entries.children.length > 0 && this.#dialog.querySelector(pointed) !== null;
   }
 
   async #load() {
     const [filter, pages, isAsked] = [this.#filter, this.#pages, this.#isAsked];
     const grouped = String(field("grouped").checked && !this.#burst);
     const before = pages.at(-1);
+    const takesNew = this.#isAtTop;
     this.#isAsked = false;
     try {
       const { api } = this.#host.source();
@@ -103,13 +127,18 @@ export class Inbox {
         grouped,
         limit: PAGE,
         ...(before && { before }),
+        ...(!takesNew && { through: this.#through }),
       });
+      if (this.#problem) setText(part(this.#dialog, "error"), "");
       this.#problem = "";
       if (pages !== this.#pages) return;
       if (page.alerts.length === 0 && before) return this.#turnTo(pages.slice(0, -1));
       if (page.count === 0 && this.#burst) return this.#openBurst(undefined);
-      const isHeld = !isAsked && this.#dialog.querySelector("li:hover, #inbox-all:hover");
+      const isHeld = (!isAsked && this.#isPointedAt) || (takesNew && !this.#isAtTop);
+      this.#isHeld = isHeld && JSON.stringify(page) !== JSON.stringify(this.#shown?.page);
+      if (!isHeld && takesNew) this.#through = page.last;
       if (!isHeld) this.#list({ filter, page });
+      else if (isAsked) this.#turnTo([...pages]);
     } catch (error) {
       this.#problem = reasonOf(error);
       this.#isAsked ||= isAsked;
@@ -144,12 +173,13 @@ export class Inbox {
 
   /** @type {(row: HTMLElement, alert: RuleAlert) => void} */
   #showRow(row, alert) {
-    const { id, kind, state, until, burst, together, value } = alert;
+    const { id, kind, state, until, burst, together } = alert;
+    const { text, value } = alert.worst ?? alert;
     const now = Date.now() / 1000;
     const isBurst = burstOf(alert, now) !== "";
     setTexts(row, {
       time: moment(alert.version, now),
-      text: alert.text,
+      text,
       origin: originOf(alert, this.#host.source().cluster),
       end: endOf(alert),
       until: until ? `snoozed until ${moment(until, now)}` : "",
@@ -186,8 +216,10 @@ export class Inbox {
     const { api, watch } = this.#host.source();
     const until = Math.round(Date.now() / 1000) + Number(field("snooze").value);
     const body = { state, ...which, ...(state === "snoozed" && { until }) };
+    // Snoozing many would bring back those that are done with.
+    const spared = state === "snoozed" && "through" in which && { state: "open,snoozed" };
     attempt(this.#dialog, async () => {
-      await api.risk.mark({ ...this.#shown?.filter, ...narrower }, body);
+      await api.risk.mark({ ...spared, ...this.#shown?.filter, ...narrower }, body);
       this.#turnTo([...this.#pages]);
       watch.renew();
     });
@@ -211,9 +243,18 @@ export class Inbox {
   }
 
   /** @param {RuleAlert} alert */
-  #visit(alert) {
+  async #visit(alert) {
     const place = placeOf(alert);
     this.#dialog.close();
+    if (place && alert.kind === "broke_up") {
+      // Its own version no longer lists the group.
+      const { view, version, group } = alert;
+      const { api } = this.#host.source();
+      const found = await api.events(view, version, version).catch(() => undefined);
+      place.at =
+        found?.events.find(({ id, kind }) => id === group && kind === "broke_up")?.listed_at ??
+        version;
+    }
     if (place) this.#host.visit(place);
     else byId("show-rules").click();
   }

@@ -71,7 +71,7 @@ export class ListEditor {
     };
     field("residual").onchange = () => {
       for (const name of NOT_WITH_RESIDUAL) Object.assign(field(name), { checked: false });
-      for (const name of NUMBERS) field(name).value = "";
+      field("horizon").value = "";
       showExclusions();
     };
   }
@@ -278,7 +278,7 @@ export class ListEditor {
 
   async #drop() {
     const view = /** @type {ListView} */ (this.#view);
-    await this.#host.source().api.dropView(view);
+    await this.#host.source().api.dropView(view.id);
     this.#host.dropped(view.id);
   }
 

@@ -102,8 +102,6 @@ export class PositionsDialog {
   #restored;
   /** @type {{holdings: Holdings, layouts: Layouts} | undefined} What accepting would give. */
   #outcome;
-  /** @type {string[]} The ids of its rows that are named as totals or cash. */
-  #summaries = [];
   /** @type {Map<string, string> | null} */
   #carried = null;
   #keyOf = anyCase;
@@ -163,16 +161,11 @@ export class PositionsDialog {
   }
 
   /**
-   * Accepts the file with the positions that match no instrument, unless the user has left those
-   * out. The cluster's books need them, or every share of a book would be too high.
-   * @returns {boolean} False if they raise a question, which then waits.
+   * Accepts the file as it is shown, once the user has said what of its rows with no instrument.
+   * @returns {boolean} False if a question waits.
    */
   acceptWhole() {
-    const { answers, ticks } = this.#draft ?? {};
-    if (!answers?.unmatched) {
-      const unticked = Object.fromEntries(this.#summaries.map((id) => [id, false]));
-      this.#revise({ answers: { ...answers, unmatched: "in" }, ticks: { ...unticked, ...ticks } });
-    }
+    if (!this.#draft?.answers.unmatched) this.#revise({ isToBeSaved: true });
     if (this.#outcome) this.#accept.click();
     else this.#focus();
     return this.#outcome !== undefined;
@@ -276,18 +269,7 @@ export class PositionsDialog {
   #draw() {
     const draft = this.#draft;
     if (!draft) return;
-    const {
-      file,
-      loaded,
-      bytes,
-      encoding,
-      sheets,
-      table,
-      picked,
-      answers,
-      ticks,
-      news = [],
-    } = draft;
+    const { file, sheets, table, picked, answers, news = [] } = draft;
     const sheet = sheets[table ?? 0];
     const proposal = propose(sheet, picked, news.length > 0);
     const { choices } = proposal;
@@ -306,22 +288,10 @@ export class PositionsDialog {
     this.#showPreview(draft, choices, reading);
     this.#showTotals(reading);
 
-    [this.#outcome, this.#summaries] = [undefined, reading?.summaries ?? []];
+    this.#outcome = undefined;
     if (reading?.isSettled && fields.every(({ value }) => value !== undefined)) {
-      const { positions, nets, unmatched, unmatchedSize } = reading;
-      const meaning = meaningOf(sheet, choices, reading);
-      const source = { bytes, encoding, table, picked: choices, answers, ticks };
-      const holdings = {
-        name: file.name,
-        loaded,
-        meaning,
-        positions,
-        nets,
-        unmatched,
-        unmatchedSize,
-      };
       this.#outcome = {
-        holdings: { ...holdings, source: bytes ? source : undefined },
+        holdings: holdingsOf(draft, choices, reading),
         layouts: withLayout(this.layouts, draft, choices),
       };
     }
@@ -371,6 +341,17 @@ export class PositionsDialog {
     if (table.length > 0) table.unshift(["", "Symbols", "Long", "Short", "Net", "Gross"]);
     reconcile(part(this.#root, "totals"), table, byPlace, (row, cells) => showCells(row, cells));
   }
+}
+
+/** @type {(draft: Draft, choices: Choices, reading: Reading) => Holdings} */
+function holdingsOf(draft, picked, reading) {
+  const { file, loaded, bytes, encoding, sheets, table, answers, ticks, isToBeSaved } = draft;
+  const { positions, nets, unmatched, unmatchedSize } = reading;
+  const meaning = meaningOf(sheets[table ?? 0], picked, reading);
+  const source = bytes
+    ? { bytes, encoding, table, picked, answers, ticks, isToBeSaved }
+    : undefined;
+  return { name: file.name, loaded, meaning, positions, nets, unmatched, unmatchedSize, source };
 }
 
 /** @type {(isNew: boolean, news: string[]) => string} */

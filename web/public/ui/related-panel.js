@@ -1,5 +1,6 @@
 import { clock, counted, exact, money, signed } from "../model/format.js";
 import { causeText } from "../model/gaps.js";
+import { RISING } from "../model/sides.js";
 import { underPointer } from "../model/steady.js";
 import {
   byId,
@@ -48,15 +49,18 @@ export class RelatedPanel {
     this.#root.hidden = !symbol && group === undefined;
     byId("close-related").hidden = !symbol;
     const name = symbol || `#${group}`;
+    const open = symbol ? undefined : result?.groups.find(({ id }) => id === group);
+    const fallen = open?.falling?.length ?? 0;
+    const side = fallen > 0 && fallen < (open?.members.length ?? 0) ? `, side ${RISING}` : "";
     const outcome = isListed ? inquiry.outcome : null;
     const related = outcome?.answer;
 
     let remark = result || pending !== undefined ? "Reading…" : "No result to show.";
     if (result && pending === undefined && !isListed) remark = "Not listed in this version.";
     else if (inquiry.problem) remark = `Not read: ${inquiry.problem}.`;
-    else if (outcome) remark = remarkOn(name, outcome);
+    else if (outcome) remark = remarkOn(name, outcome, !!result?.definition);
     setTexts(this.#root, {
-      title: `With and against ${name}`,
+      title: `With and against ${name}${side}`,
       note: symbol ? aboutSymbol(symbol, related, context) : "",
       "as-of": outcome ? `as of ${clock(outcome.result.version)}` : "",
     });
@@ -81,13 +85,17 @@ export class RelatedPanel {
 /**
  * @param {string} name
  * @param {{answer?: Related, cause?: string, reason?: string}} outcome
+ * @param {boolean} isList
  */
-function remarkOn(name, { answer, cause = "", reason = "" }) {
+function remarkOn(name, { answer, cause = "", reason = "" }, isList) {
   // The API has one cause for both.
   if (reason.includes("not in the view's list")) return `${name} is not in this list.`;
   if (cause === "no moves") return `${name} did not move in this window, or is not in the feed.`;
   if (!answer) return `Not known for this version: ${causeText(cause)}.`;
-  return answer.with.length + answer.against.length > 0 ? "" : "Nothing correlates with it.";
+  if (answer.with.length + answer.against.length > 0) return "";
+  return isList
+    ? "This list has no other name that has moved. Ask a view of the whole market."
+    : "No other name has moved enough to compare.";
 }
 
 /**

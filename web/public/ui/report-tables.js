@@ -2,7 +2,7 @@ import { clock, counted, moment, signed, whole } from "../model/format.js";
 import { endOf, placeOf } from "../model/inbox.js";
 import { labelOf } from "../model/list-views.js";
 import { formatPlace } from "../model/place.js";
-import { sidesText } from "../model/sides.js";
+import { sidesOf } from "../model/sides.js";
 import { byId, part, reconcile, setAttributes, setText, setTexts } from "./dom.js";
 import { showGains, showMoney } from "./money.js";
 
@@ -53,7 +53,7 @@ export function showReport(report, cluster) {
       since: moment(group.since, at),
       correlation: group.mean_correlation.toFixed(2),
       usual: group.usual_correlation?.toFixed(2) ?? "–",
-      text: sidesText(group, group.members.slice(0, NAMES_OF_A_GROUP)) + cut,
+      text: sidesOf(group, group.members, NAMES_OF_A_GROUP).join("  ") + cut,
     });
   });
 

@@ -34,7 +34,11 @@ export class RulesDialog {
     this.#host = host;
     byId("new-rule").onclick = () => this.edit({});
     byId("rule-cancel").onclick = () => this.#editor.close();
-    field("when").onchange = showFields;
+    field("when").onchange = () => {
+      // Each kind has a unit of its own.
+      field("above").value = "";
+      showFields();
+    };
   }
 
   open() {

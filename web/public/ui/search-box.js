@@ -14,7 +14,10 @@ const MAX_MATCHES = 8;
 function isNameOf(text, name) {
   const [wanted, whole] = [text.toUpperCase(), name.toUpperCase()];
   if (text.length > 5) return whole.includes(wanted);
-  return text.length > 3 && text !== wanted && whole.split(" ")[0] === wanted;
+  const isSpelledAsName = /^(\p{Lu}|\p{Ll}{2})\p{Ll}{3}/u.test(text) || /[^\p{L}.-]/u.test(text);
+  const startsName = isSpelledAsName && whole.startsWith(wanted);
+  const isFirstWord = text.length > 3 && text !== wanted && whole.split(" ")[0] === wanted;
+  return startsName || isFirstWord;
 }
 
 /** Finds a symbol by itself or by its name, and says which group it is in. */
@@ -67,9 +70,11 @@ export class SearchBox {
     if (!typed) return [];
     const exact = this.#matches.find((symbol) => symbol.toUpperCase() === typed);
     const others = this.#matches.filter((symbol) => symbol !== exact);
-    const name = this.#shown?.context.directory.get(others[0]).name ?? "";
-    const isName = !exact && isNameOf(this.#input.value.trim(), name);
-    return isName ? [...others, typed] : [exact ?? typed, ...others];
+    const nameOf = (/** @type {string} */ symbol) =>
+      this.#shown?.context.directory.get(symbol).name ?? "";
+    const named = !exact && others.find((one) => isNameOf(this.#input.value.trim(), nameOf(one)));
+    if (named) return [named, ...others.filter((symbol) => symbol !== named), typed];
+    return [exact ?? typed, ...others];
   }
 
   /** @param {KeyboardEvent} event */
