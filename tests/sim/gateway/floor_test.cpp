@@ -65,6 +65,37 @@ TEST_P(Floors, AreThoseOfWhatTheLogHolds) {
   EXPECT_THAT(sim::audit_replicas(rig.world, rig.cluster), testing::IsEmpty());
 }
 
+TEST_P(Floors, KeepTheKindOfTheFirstPricesThatWereStored) {
+  std::map<std::int64_t, wire::PriceKind> kinds;
+  for (int run = 0; run < 12; ++run) {
+    Producer& producer = rig.produce("producer", {.line = "a", .history = true});
+    producer.quoting = false;
+    ASSERT_TRUE(rig.world.run_until([&] { return producer.client.is_open(); }, 30s));
+    std::set<wire::PriceKind> stored;
+    for (const auto& [bid, copies] : rig.read_log().bids) stored.insert(kinds.at(bid));
+    stored.erase(wire::PRICES_UNSTATED);
+    ASSERT_LE(stored.size(), 1) << "run " << run;
+    ASSERT_EQ(producer.client.stored_floor().prices(),
+              stored.empty() ? wire::PRICES_UNSTATED : *stored.begin());
+
+    const auto kind = static_cast<wire::PriceKind>(run % 3);
+    producer.client.state_prices(kind);
+    const Price bid{producer.next_bid += 1000};
+    const Quote quote{rig.world.true_time() - 1min, producer.client.symbol("A"), bid, bid};
+    kinds[bid.nanos] = kind;
+    producer.client.send({&quote, 1}, std::to_string(run));
+    rig.world.run_for(rig.world.between(0s, 100ms));
+    const std::string leader = rig.leader();
+    rig.world.machine("producer").kill();
+    if (!leader.empty() && random.chance(0.4)) {
+      rig.world.machine(leader).kill();
+      rig.world.machine(leader).reboot();
+    }
+  }
+  rig.world.run_for(5s);
+  EXPECT_THAT(sim::audit_replicas(rig.world, rig.cluster), testing::IsEmpty());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Floors, sim::seeds(3), testing::PrintToStringParamName());
 
 }  // namespace
