@@ -16,15 +16,20 @@
 #include "cli/positions_file.hpp"
 #include "cli/saved_text.hpp"
 #include "comove/step.pb.h"
+#include "events/detector.hpp"
 #include "risk/delivery/alert_json.hpp"
 #include "risk/json.hpp"
 #include "screen/json.hpp"
 #include "view/digest.hpp"
+#include "wire/members.hpp"
 
 namespace comove::cli {
 namespace {
 
 constexpr int kMostNamed = 5;
+/// So many groups are remembered, and so many listings of each.
+constexpr std::size_t kMostGroups = 1024;
+constexpr std::size_t kMostListings = 2 * events::kEventLookbackSteps;
 
 using NamedBooks = std::map<std::string, PositionValues>;
 
@@ -117,7 +122,11 @@ void RuleTrial::take(const wire::Step& step) {
   for (const auto& change : step.reassigned()) unmatched_.erase(change.symbol());
 }
 
-void RuleTrial::warn_of_unmatched() const {
+void RuleTrial::warn_of_silence() const {
+  for (const auto& [reason, times] : unchecked_) {
+    fmt::print(stderr, "comove: the rule could not be checked {} of {} times: {}\n", times, checks_,
+               reason);
+  }
   if (unmatched_.empty()) return;
   std::vector<std::pair<std::string_view, double>> largest(unmatched_.begin(), unmatched_.end());
   std::ranges::sort(largest, {}, [](const auto& it) { return std::pair{-it.second, it.first}; });
@@ -136,20 +145,52 @@ void RuleTrial::take(const Tape& tape) {
   histories_.push_back(std::make_shared<risk::ReturnHistory>(tape, last, moves_));
 }
 
+void RuleTrial::remember_groups(const wire::Result& result) {
+  const Version version = to_version(result.version());
+  for (const wire::Group& group : result.groups()) {
+    if (!group.has_trend()) continue;
+    auto& [from, last] = listings_[group.id()];
+    last = version;
+    if (!from.empty() &&
+        std::ranges::equal(wire::members_of(from.rbegin()->second), wire::members_of(group))) {
+      continue;
+    }
+    (from[version] = group).clear_trend();
+    if (from.size() > kMostListings) from.erase(from.begin());
+  }
+  while (listings_.size() > kMostGroups) {
+    listings_.erase(
+        std::ranges::min_element(listings_, {}, [](const auto& it) { return it.second.last; }));
+  }
+}
+
+const wire::Group* RuleTrial::group_of(const events::Event& event) const {
+  const auto found = listings_.find(event.group.id);
+  if (found == listings_.end()) return nullptr;
+  const auto later = found->second.from.upper_bound(event.listed_at);
+  return later != found->second.from.begin() ? &std::prev(later)->second : nullptr;
+}
+
 std::string RuleTrial::check(const wire::Result& result, std::span<const events::Event> events,
                              bool json) {
   std::erase_if(histories_,
                 [&](const auto& it) { return count(it->version()) < result.version(); });
   const risk::HistoryPtr history = histories_.empty() ? nullptr : histories_.front();
-  if (risk::is_window_too_short(rule_, result, history.get())) {
+  if (risk::misfit_of(rule_, result, history.get())) {
     if (history) throw Error("the rule has more steps than the window; give a longer --window");
     throw Error("this window is too short for moves; lengthen it, or shorten the horizon");
   }
+  if (rule_.when() == wire::Rule::EVENT) remember_groups(result);
+  checker_.find_groups_by(std::bind_front(&RuleTrial::group_of, this));
   checker_.move_to(result, events, history);
   std::string lines;
   for (auto& [rule, book, state] : subjects_) {
     if (rule.view().empty()) rule.set_view(result.view());
-    for (const wire::Alert& alert : checker_.check(rule, watched_, book, state)) {
+    const risk::Verdict verdict = checker_.check(rule, watched_, book, state);
+    const std::optional<risk::Reason>& reason = verdict.not_checked_because;
+    ++checks_;
+    if (reason && !reason->may_be_close()) ++unchecked_[reason->text];
+    for (const wire::Alert& alert : verdict.alerts) {
       if (alert.kind() == wire::Alert::ENDED) continue;
       boost::json::object fields = risk::describe_alert(alert);
       fields.emplace("book", nullptr);

@@ -16,13 +16,12 @@
 namespace comove::risk {
 namespace {
 
-constexpr int kMostWatchedGroups = 32;
+/// A state remembers this many, or twice as many as are listed.
+constexpr int kLeastWatchedGroups = 32;
 /// An alert on a loss names so many instruments.
 constexpr std::size_t kMostBlamed = 10;
 /// Less than this is rounding.
 constexpr double kLeastMoney = 0.005;
-/// An event comes at most this many results after the listing that it tells of.
-constexpr std::size_t kListingsKept = 2 * events::kEventLookbackSteps;
 
 bool watches(const wire::Rule& rule) {
   return !is_about_book(rule) && (!rule.symbols().empty() || !rule.book().empty());
@@ -52,6 +51,11 @@ RecentGains::Need need_of(const wire::Rule& rule, Version version, std::chrono::
   return {std::clamp(counts_after, version - rule.steps() * step, version), rule.in_deviations()};
 }
 
+Verdict verdict_on(const News& news, Verdict::Alerts alerts) {
+  return news.is_cut ? Verdict::not_checked(reasons::kTooManyBreaches, std::move(alerts))
+                     : Verdict::checked(std::move(alerts));
+}
+
 }  // namespace
 
 wire::Alert alert_of(const wire::Rule& rule, wire::Alert::Kind kind, Version version) {
@@ -73,11 +77,13 @@ bool needs_history(const wire::Rule& rule) {
   return rule.when() == wire::Rule::SENSITIVITY || rule.when() == wire::Rule::PNL;
 }
 
-bool is_window_too_short(const wire::Rule& rule, const wire::Result& result,
-                         const ReturnHistory* history) {
-  if (rule.when() == wire::Rule::PNL)
-    return history != nullptr && rule.steps() > history->moves_reach();
-  return rule.when() == wire::Rule::MOVE && result.window() < kPeriodsForAMove * result.horizon();
+std::optional<Reason> misfit_of(const wire::Rule& rule, const wire::Result& result,
+                                const ReturnHistory* history) {
+  const bool is_too_short = rule.when() == wire::Rule::PNL
+                                ? history != nullptr && rule.steps() > history->moves_reach()
+                                : rule.when() == wire::Rule::MOVE &&
+                                      result.window() < kPeriodsForAMove * result.horizon();
+  return is_too_short ? std::optional{reasons::kWindowTooShort} : std::nullopt;
 }
 
 void RuleChecker::move_to(const wire::Result& result, std::span<const events::Event> events,
@@ -90,11 +96,13 @@ void RuleChecker::move_to(const wire::Result& result, std::span<const events::Ev
   groups_.move_to(result, history_, std::move(factors));
   names_.assign(result.groups_size(), {});
   members_.assign(result.groups_size(), {});
+  held_groups_.clear();
+  listings_.clear();
   former_books_ = std::exchange(books_, {});
 }
 
 bool RuleChecker::needs_start(const wire::Rule& rule) const {
-  return rule.when() == wire::Rule::SENSITIVITY && !rule.book().empty() && !result_->closed() &&
+  return rule.when() == wire::Rule::SENSITIVITY && !rule.book().empty() &&
          !former_books_.contains(rule.book()) && !books_.contains(rule.book());
 }
 
@@ -115,14 +123,32 @@ std::optional<Version> RuleChecker::past_needed(const wire::Rule& rule,
   return known != gains_.end() ? known->second.past_needed(history, need) : need.after;
 }
 
-std::vector<wire::Alert> RuleChecker::check(const wire::Rule& rule,
-                                            std::span<const std::uint64_t> watched,
-                                            const CheckedBook& book, wire::RuleState& state) {
+std::optional<Reason> RuleChecker::obstacle_to(const wire::Rule& rule) const {
   // Money is lost in a closed market too, as by the first prices of a morning.
-  if (rule.when() == wire::Rule::PNL) return check_gain(rule, book, state);
-  if (result_->closed()) return {};
+  if (rule.when() != wire::Rule::PNL) {
+    if (result_->residual() && result_->factors_from() == 0) return reasons::kNoFactors;
+    // A trade can change a figure of a book, although the groups stand still.
+    if (result_->closed() && !is_about_book(rule)) return reasons::kMarketClosed;
+  } else if (rule.in_deviations()) {
+    if (history_->is_closed()) return reasons::kMarketClosed;
+    const std::chrono::seconds step{result_->step_s()};
+    if (history_->past() && history_->moves_after(version_ - step).back()->days > 0) return {};
+    const auto before =
+        history_->scales().first(history_->places_until(version_ - rule.steps() * step));
+    if (std::cmp_less(std::ranges::count_if(before, std::identity{}), kLeastSteps)) {
+      return reasons::kWarmingUp;
+    }
+  }
+  return std::nullopt;
+}
+
+Verdict RuleChecker::check(const wire::Rule& rule, std::span<const std::uint64_t> watched,
+                           const CheckedBook& book, wire::RuleState& state) {
+  if (rule.when() == wire::Rule::PNL && book.positions) return check_gain(rule, book, state);
+  if (const std::optional<Reason> reason = obstacle_to(rule)) return Verdict::not_checked(*reason);
+  if (is_about_book(rule) && !book.positions) return Verdict::checked({});
+  if (rule.when() == wire::Rule::EVENT) return check_events(rule, watched, book.positions, state);
   const std::vector<bool> groups = concerned(rule, watched, book.positions);
-  if (rule.when() == wire::Rule::EVENT) return check_events(rule, groups, state);
   if (rule.when() == wire::Rule::CROWD) return check_crowds(rule, groups, state);
   return check_limit(rule, groups, book.positions, state);
 }
@@ -135,8 +161,15 @@ std::vector<bool> RuleChecker::concerned(const wire::Rule& rule,
   const auto note = [&](std::uint64_t key) {
     if (const auto rank = groups_.rank_of(key)) groups[*rank] = true;
   };
+  if (book) {
+    const auto [held, is_new] = held_groups_.try_emplace(rule.book());
+    if (is_new) {
+      std::ranges::for_each(*book, note, &Position::key);
+      held->second = groups;
+    }
+    groups = held->second;
+  }
   std::ranges::for_each(watched, note);
-  if (book) std::ranges::for_each(*book, note, &Position::key);
   return groups;
 }
 
@@ -203,9 +236,8 @@ RuleChecker::Alerts RuleChecker::end_causes(const wire::Rule& rule, wire::RuleSt
   return alerts;
 }
 
-RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
-                                             const std::vector<bool>& concerned,
-                                             const PositionsPtr& book, wire::RuleState& state) {
+Verdict RuleChecker::check_limit(const wire::Rule& rule, const std::vector<bool>& concerned,
+                                 const PositionsPtr& book, wire::RuleState& state) {
   const std::vector<double> value = values(rule, book);
   std::vector<int> ranks;
   for (int rank = 0; rank < result_->groups_size(); ++rank) {
@@ -226,10 +258,10 @@ RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
     breach.names = {&largest[at], 1};
   }
   Alerts alerts = end_causes(rule, state);
-  const std::vector<std::size_t> news = note_breaches(state, breaches, result_->version());
-  if (news.empty()) return alerts;
+  const News news = note_breaches(state, breaches, result_->version(), state_bytes_);
+  if (news.places.empty()) return verdict_on(news, std::move(alerts));
 
-  const int worst = ranks[news.front()];
+  const int worst = ranks[news.places.front()];
   const wire::Alert::Kind kind = rule.when() == wire::Rule::SHARE  ? wire::Alert::SHARE
                                  : rule.when() == wire::Rule::MOVE ? wire::Alert::MOVE
                                                                    : wire::Alert::SENSITIVITY;
@@ -239,14 +271,13 @@ RuleChecker::Alerts RuleChecker::check_limit(const wire::Rule& rule,
   alert.set_lasting(true);
   if (kind == wire::Alert::MOVE) alert.set_usual_days(result_->move_days());
   if (kind == wire::Alert::SENSITIVITY) alert.set_usual_days(groups_.deviation(worst).usual_days);
-  for (const std::size_t at : std::span(news).subspan(1))
+  for (const std::size_t at : std::span(news.places).subspan(1))
     alert.add_other_groups(breaches[at].group);
-  return alerts;
+  return verdict_on(news, std::move(alerts));
 }
 
-RuleChecker::Alerts RuleChecker::check_crowds(const wire::Rule& rule,
-                                              const std::vector<bool>& concerned,
-                                              wire::RuleState& state) {
+Verdict RuleChecker::check_crowds(const wire::Rule& rule, const std::vector<bool>& concerned,
+                                  wire::RuleState& state) {
   std::vector<int> ranks;
   std::vector<Breach> breaches;
   for (int rank = 0; rank < result_->groups_size(); ++rank) {
@@ -259,17 +290,19 @@ RuleChecker::Alerts RuleChecker::check_crowds(const wire::Rule& rule,
   }
   rearm(state, result_->version(), result_->step_s());
   Alerts alerts;
-  for (const std::size_t at : note_breaches(state, breaches, result_->version())) {
+  const News news = note_breaches(state, breaches, result_->version(), state_bytes_);
+  for (const std::size_t at : news.places) {
     alerts.emplace_back(alert_on(rule, wire::Alert::CROWD, ranks[at])).set_above(rule.size());
   }
-  return alerts;
+  return verdict_on(news, std::move(alerts));
 }
 
-RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const CheckedBook& book,
-                                            wire::RuleState& state) {
+Verdict RuleChecker::check_gain(const wire::Rule& rule, const CheckedBook& book,
+                                wire::RuleState& state) {
   const std::chrono::seconds step{result_->step_s()};
   const RecentGains::Need need = need_of(rule, version_, step, book.counts_after);
-  if (need.after == version_) return {};
+  // None of its steps counts yet, so it has lost nothing.
+  if (need.after == version_) return Verdict::checked({});
   RecentGains& gains = gains_[rule.book()];
   gains.follow(history_, need, book.positions, book.past);
 
@@ -278,13 +311,24 @@ RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const Checke
   for (wire::RuleState::Cause& cause : *state.mutable_causes()) {
     if (cause.ended() == 0 && left + kRearmSteps * step <= version_) cause.set_ended(count(left));
   }
+  std::optional<Reason> obstacle = obstacle_to(rule);
   std::optional<RecentGains::Measured> found = RecentGains::Measured{gains.gain(need.after), 1};
-  if (rule.in_deviations()) found = gains.measure(need.after);
+  if (rule.in_deviations()) found = obstacle ? std::nullopt : gains.measure(need.after);
+  // A book that has lost nothing passes, whatever its deviation.
+  if (!found && !obstacle && -gains.gain_in_hours(need.after) > kLeastMoney) {
+    obstacle = reasons::kNoDeviation;
+  }
+  Alerts alerts = end_causes(rule, state);
+  // No loss of a closed market counts in deviations, so that ends a breach.
+  if (obstacle && obstacle != reasons::kMarketClosed) {
+    return Verdict::not_checked(*obstacle, std::move(alerts));
+  }
   const bool is_over =
       found && -found->gain > std::max(rule.above() * found->deviation, kLeastMoney);
   const Breach breach;
-  Alerts alerts = end_causes(rule, state);
-  if (note_breaches(state, {&breach, is_over ? 1U : 0U}, result_->version()).empty()) return alerts;
+  const News news = note_breaches(state, {&breach, is_over ? 1U : 0U}, count(version_), SIZE_MAX);
+  if (obstacle) return Verdict::not_checked(*obstacle, std::move(alerts));
+  if (news.places.empty()) return Verdict::checked(std::move(alerts));
 
   wire::Alert& alert = alerts.emplace_back(alert_of(rule, wire::Alert::PNL, version_));
   alert.set_value(found->gain);
@@ -296,7 +340,7 @@ RuleChecker::Alerts RuleChecker::check_gain(const wire::Rule& rule, const Checke
     alert.set_usual_days(found->usual_days);
   }
   blame(gains.names(need.after, !rule.in_deviations()), alert);
-  return alerts;
+  return Verdict::checked(std::move(alerts));
 }
 
 void RuleChecker::blame(std::vector<RecentGains::Name> names, wire::Alert& alert) {
@@ -318,59 +362,73 @@ void RuleChecker::blame(std::vector<RecentGains::Name> names, wire::Alert& alert
   alert.set_group_gain(*worst);
 }
 
-void RuleChecker::remember_members() {
-  if (std::exchange(listed_until_, version_) == version_) return;
-  for (const wire::Group& group : result_->groups()) {
-    if (!group.has_trend()) continue;
-    Listings& listings = listings_[group.id()];
-    listings.last = version_;
-    std::string members = joined(group, most_members_);
-    if (!listings.members.empty() && listings.members.rbegin()->second == members) continue;
-    listings.members[version_] = std::move(members);
-    if (listings.members.size() > kListingsKept) listings.members.erase(listings.members.begin());
+const RuleChecker::Listing* RuleChecker::listing_of(std::size_t event) {
+  const auto [place, is_new] = listings_.try_emplace(event);
+  std::optional<Listing>& listing = place->second;
+  if (!is_new) return listing ? &*listing : nullptr;
+  const wire::Group* group = nullptr;
+  if (events_[event].listed_at == version_) {
+    const auto own =
+        std::ranges::find(result_->groups(), events_[event].group.id, &wire::Group::id);
+    if (own != result_->groups().end()) group = &*own;
+  } else if (find_group_) {
+    group = find_group_(events_[event]);
   }
-  if (listings_.size() <= kListingsKept) return;
-  std::vector<Version> lasts;
-  lasts.reserve(listings_.size());
-  for (const auto& [id, listings] : listings_) lasts.push_back(listings.last);
-  std::ranges::nth_element(lasts, lasts.begin() + kListingsKept / 4);
-  std::erase_if(listings_,
-                [&](const auto& it) { return it.second.last < lasts[kListingsKept / 4]; });
+  if (group == nullptr) return nullptr;
+  listing = {joined(*group, most_members_)};
+  for (const std::string_view name : wire::members_of(*group)) {
+    listing->keys.push_back(symbol_key(name));
+  }
+  std::ranges::sort(listing->keys);
+  return &*listing;
 }
 
-RuleChecker::Alerts RuleChecker::check_events(const wire::Rule& rule,
-                                              const std::vector<bool>& concerned,
-                                              wire::RuleState& state) {
-  remember_members();
+Verdict RuleChecker::check_events(const wire::Rule& rule, std::span<const std::uint64_t> watched,
+                                  const PositionsPtr& book, wire::RuleState& state) {
+  const std::vector<bool> groups = concerned(rule, watched, book);
+  // A group may have lost the watched name before the listing that its break-up tells of.
   auto& remembered = *state.mutable_watched();
+  const int most = std::max(kLeastWatchedGroups, 2 * result_->groups_size());
   std::set<std::uint64_t> listed;
   for (int rank = 0; rank < result_->groups_size() && watches(rule); ++rank) {
     const wire::Group& group = result_->groups(rank);
-    if (!concerned[rank]) continue;
+    if (!groups[rank]) continue;
     listed.insert(group.id());
     if (!group.has_trend() || std::ranges::count(remembered, group.id()) > 0) continue;
-    if (remembered.size() == kMostWatchedGroups) remembered.erase(remembered.begin());
+    if (remembered.size() >= most) remembered.erase(remembered.begin());
     remembered.Add(group.id());
   }
-  std::vector<wire::Alert> alerts;
-  for (const events::Event& event : events_) {
+  const auto has_watched = [&](const Listing& listing) {
+    const auto has = [&](std::uint64_t key) {
+      return std::ranges::binary_search(listing.keys, key);
+    };
+    return std::ranges::any_of(watched, has) ||
+           (book && std::ranges::any_of(*book, has, &Position::key));
+  };
+  Alerts alerts;
+  bool is_sure = true;
+  for (std::size_t at = 0; at < events_.size(); ++at) {
+    const events::Event& event = events_[at];
     const wire::Alert::Kind kind = kind_of(event);
-    const bool is_watched = kind == wire::Alert::BROKE_UP
-                                ? std::ranges::count(remembered, event.group.id) > 0
-                                : listed.contains(event.group.id);
-    if (std::ranges::count(rule.events(), kind) == 0 || (watches(rule) && !is_watched)) continue;
+    if (std::ranges::count(rule.events(), kind) == 0) continue;
+    const Listing* listing = listing_of(at);
+    if (watches(rule) && kind != wire::Alert::BROKE_UP && !listed.contains(event.group.id))
+      continue;
+    if (watches(rule) && kind == wire::Alert::BROKE_UP &&
+        std::ranges::count(remembered, event.group.id) == 0) {
+      is_sure &= listing != nullptr;
+      if (listing == nullptr || !has_watched(*listing)) continue;
+    }
     wire::Alert& alert = alerts.emplace_back(alert_of(rule, kind, event.version));
     alert.set_group(event.group.id);
     alert.set_size(event.group.size);
     if (const auto& members = event.group.members) {
       alert.mutable_sample()->Add(members->sample.begin(), members->sample.end());
     }
-    const auto listings = listings_.find(event.group.id);
-    if (listings == listings_.end()) continue;
-    const auto later = listings->second.members.upper_bound(event.listed_at);
-    if (later != listings->second.members.begin()) alert.set_members(std::prev(later)->second);
+    if (listing != nullptr) alert.set_members(listing->names);
   }
-  return alerts;
+  return is_sure ? Verdict::checked(std::move(alerts))
+                 : Verdict::not_checked(reasons::kSkipped, std::move(alerts));
 }
 
 }  // namespace comove::risk

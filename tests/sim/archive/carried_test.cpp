@@ -1,4 +1,6 @@
 // Books and pages of alerts while retention deletes the changes that logged them.
+#include <gtest/gtest-spi.h>
+
 #include "log/storage/checkpoints.hpp"
 #include "roles/gateway/attachments/files.hpp"
 #include "sim/archive/archived.hpp"
@@ -60,8 +62,15 @@ struct Booked : Archived {
     }
   }
 
-  log::Status log_of(const char* name) {
-    return rig.gateways.at(name).lock()->gateway.replica().status();
+  log::Status log_of(std::string_view name) {
+    return rig.gateways.at(std::string(name)).lock()->gateway.replica().status();
+  }
+
+  /// It then has the only copy of its oldest steps, and of the books at those.
+  bool keeps_most(std::string_view victim) {
+    return std::ranges::all_of(kGateways, [&](const char* name) {
+      return name == victim || log_of(name).first_marked > log_of(victim).first_marked;
+    });
   }
 
   /// Runs until every gateway has deleted all that it has now.
@@ -98,7 +107,8 @@ struct Booked : Archived {
   }
 
   std::vector<std::string> carried_by(const char* name) {
-    sim::Disk copy(rig.world.random());
+    Random random(1);
+    sim::Disk copy(random);
     copy.restore(machine(name).sim_disk().durable_image());
     AttachmentFiles files({copy, rig.cluster.log_id()});
     std::vector<std::string> found;
@@ -271,6 +281,24 @@ TEST_F(Carried, SabotageThatSpoilsEveryCopyIsNoticedAndStopsNoGateway) {
   EXPECT_TRUE(it.await_ready());
 }
 
+TEST(Expiry, IsYetToKeepABooksPastForAsLongAsItsSteps) {
+  Booked it(1);
+  it.start(20min, 20min);
+  it.rig.world.run_for(3min);
+  it.put("alpha");
+  const log::Index first_put = it.log_of("g1").applied;
+  it.rig.world.run_for(10min);
+  it.put("alpha");
+  it.put("beta");
+  std::vector<std::string> unreadable;
+  for (int minute = 0; minute < 40 && unreadable.empty(); ++minute) {
+    it.rig.world.run_for(1min);
+    if (it.state().first_marked() > first_put) unreadable = it.unreadable();
+  }
+  // Expected to fail, as the README's known issues say.
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(unreadable, IsEmpty()), "positions 1 of alpha");
+}
+
 class CarryingAmidFaults : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(CarryingAmidFaults, KeepsEveryBookForAsLongAsItsSteps) {
@@ -291,7 +319,7 @@ TEST_P(CarryingAmidFaults, KeepsEveryBookForAsLongAsItsSteps) {
         it.refill(victim);
         break;
       case 1:
-        it.damage(victim, false);
+        if (!it.keeps_most(victim)) it.damage(victim, false);
         break;
       case 2:
         machine.lose_power();

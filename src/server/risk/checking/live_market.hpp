@@ -14,6 +14,7 @@
 #include "client/usual_keeper.hpp"
 #include "events/recent.hpp"
 #include "exposure/exposure.hpp"
+#include "risk/checking/listings.hpp"
 #include "risk/checking/rules.hpp"
 #include "view/tape.hpp"
 
@@ -51,8 +52,14 @@ class LiveMarket {
   /// Null if there is none.
   HistoryPtr newest() const { return histories_.empty() ? nullptr : histories_.back(); }
   HistoryPtr history_at(Version version) const;
+  /// Whether that history lacks the earlier days only because they are still being read.
+  bool awaits_past(Version version) const;
+  /// Of any view of the whole market.
+  Version newest_result() const { return newest_result_; }
   /// The market days before the present one.
   UsualKeeper& usual() { return usual_; }
+
+  Listings& listings() { return listings_; }
 
   /// Follows these list views, and no others.
   void follow(const std::set<std::string>& lists);
@@ -71,6 +78,7 @@ class LiveMarket {
 
   LogFollower::Handlers log_handlers();
   void rewind_lists();
+  void add_past();
   void take(const wire::Step& step, bool more);
   void take(const wire::Result& result);
   void rewind();
@@ -82,9 +90,11 @@ class LiveMarket {
   LastMoves moves_;
   UsualKeeper usual_;
   std::deque<HistoryPtr> histories_;
+  Version newest_result_;
   std::map<std::string, View> views_;
   LogFollower log_;
   ListFollower lists_;
+  Listings listings_;
 };
 
 }  // namespace comove::risk
