@@ -195,6 +195,17 @@ def test_the_instants_of_spark_keep_their_time_in_any_zone(tmp_path):
     assert read(tmp_path / "spark", "--zone", "Asia/Tokyo").split()[1].startswith(f"{START},")
 
 
+@pytest.mark.parametrize("dropped", [b"pandas", b"ARROW:schema"])
+def test_so_do_those_that_pandas_or_arrow_has_noted(dropped, tmp_path):
+    table = pa.table(ticks())
+    stored = table.replace_schema_metadata() if dropped == b"pandas" else table
+    with pq.ParquetWriter(tmp_path / "old", stored.schema, use_deprecated_int96_timestamps=True,
+                          store_schema=dropped == b"pandas") as writer:
+        writer.write_table(stored)
+        writer.add_key_value_metadata(stored.schema.metadata or {})
+    assert read(tmp_path / "old", "--zone", "Asia/Tokyo").split()[1].startswith(f"{START},")
+
+
 @pytest.mark.parametrize("bid, wanted", [
     (42_000.0, "42000"), (Decimal("15000000"), "15000000"), (42 * 10**9, "42"), (42e9, "42")])
 def test_only_what_can_be_no_price_is_in_billionths(bid, wanted, tmp_path):

@@ -307,7 +307,7 @@ def test_symbols_that_move_as_one_are_not_fields(tmp_path):
 def test_two_bars_are_found_in_any_two_files_however_little_memory_there_is(tmp_path):
     rows = [f"{START + 60 * i},S{n},{100 + i % 7}" for i in range(400) for n in range(500)]
     files = {"a.csv": text("ts,symbol,close", rows), "b.csv": text("ts,symbol,close", [rows[-1]])}
-    assert comove("read", save(tmp_path, files), "--sort-memory", 1).stdout.count("\n") == 200_002
+    assert comove("read", save(tmp_path, files), "--sort-memory", 1).stdout.count("\n") == 200_001
     files["b.csv"] = files["b.csv"].strip() + ".5"
     done = comove("read", save(tmp_path, files), "--sort-memory", 1, check=False)
     assert re.search(r'a.csv:200001 and \S+b.csv:2: "S499" has two different bars', done.stderr)

@@ -96,7 +96,7 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   auto header = find_header(name, start, options);
   if (!header) {
     // A folder or an archive often holds a README, checksums or a list of names beside its data.
-    const std::string why = fmt::format("{}: {}", name, why_no_header(start, options));
+    const std::string why = fmt::format("{}: {}", name, why_no_header(name, start, options));
     const bool is_split_list = lists_splits(name, start, options);
     if (!input_.is_member() || has_rows_of_prices(start, options, types && !is_split_list)) {
       throw Error("{}", why);

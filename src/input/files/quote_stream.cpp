@@ -196,7 +196,7 @@ class QuoteStream::Reader {
     }
     const bool has_headings = headings.has_value();
     if (lines > kMaxTitleRows || !is_text(text) || (is_end && !text.empty() && !has_headings)) {
-      throw Error("{}: {}", name_, why_no_header(text, options_));
+      throw Error("{}: {}", name_, why_no_header(name_, text, options_));
     }
     return false;
   }

@@ -77,6 +77,13 @@ TEST_F(Copies, PiecesWhoseTradesAreAlikeByChanceAreAllRead) {
   EXPECT_EQ(read(folder / "days").size(), 30'000);
 }
 
+TEST_F(Copies, ABarThatSeveralFilesHaveIsReadOnce) {
+  options.step = 24h;
+  write("days/a.csv", "date,A,B\n2025-03-10,10,50\n2025-03-11,11,51\n");
+  write("days/b.csv", "date,symbol,close\n2025-03-11,A,11\n2025-03-12,A,12\n");
+  EXPECT_EQ(read(folder / "days").size(), 5);
+}
+
 TEST_F(Copies, EqualTextUnderTwoSymbolsNamesIsNoCopy) {
   const auto file = write("days/AAPL.csv", "ts,price\n1739284200,100\n1739284201,101\n");
   std::filesystem::create_hard_link(file, file.parent_path() / "MSFT.csv");
@@ -84,8 +91,11 @@ TEST_F(Copies, EqualTextUnderTwoSymbolsNamesIsNoCopy) {
   EXPECT_EQ(read(file.parent_path()).size(), 4);
 }
 
-TEST_F(Copies, ANameThatAnArchiveHoldsTwiceLosesNoRow) {
-  EXPECT_GE(read(pack("q.tar", {{"a.csv", table(3)}, {"a.csv", table(8)}})).size(), 8);
+TEST_F(Copies, ANameThatAnArchiveHoldsTwiceLosesAndDoublesNoRow) {
+  const auto archive = pack("q.tar", {{"a.csv", table(3)}, {"a.csv", table(8)}});
+  EXPECT_THAT(error_of(archive), testing::HasSubstr("both have the same quotes"));
+  options.repeats = RepeatRule::kLast;
+  EXPECT_EQ(read(archive).size(), 11);
 }
 
 TEST_F(Copies, OneThatStopsWithinARowGivesThatRowOnceOrIsRefused) {

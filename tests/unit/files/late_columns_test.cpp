@@ -60,6 +60,10 @@ TEST_F(LateColumns, WholePricesUnderDatabentosHeadingsAreNoBillionths) {
               Contains("1739284200 YM 0.0067 0.0067005"));
 }
 
+TEST_F(LateColumns, LevelsThatWereJoinedInOneHeadingAreNoSymbol) {
+  EXPECT_THAT(error_in("Date,\"('Close', 'XOM')\"\n2025-03-10,100\n"), HasSubstr("levels"));
+}
+
 TEST_F(LateColumns, PricesThatMayBeIn32ndsNeedAChoice) {
   const std::string text = "ts,symbol,price\n1739284200,ES,5000.25\n1739284201,ZN,110'315\n";
   EXPECT_THAT(error_in(text), HasSubstr("32nds"));

@@ -80,6 +80,7 @@ TEST_F(Paths, SoIsTheDate) {
   write("table/date=2025-02-11/part-0.csv", "symbol;close\nA;100\n");
   write("table/date=2025-02-12/part-0.csv", "symbol;close\nA;101\n");
   options.step = 24h;
+  EXPECT_THAT(error_of(folder / "table"), HasSubstr(R"("date" if the folders have it)"));
   options.time_column = "date";
   EXPECT_THAT(read(folder / "table"), ElementsAre("1739232000 A 100 100", "1739318400 A 101 101"));
 }
@@ -108,9 +109,9 @@ TEST_F(Paths, FoldersThatHaveOneSymbolForTheSameTimeNeedAChoice) {
 }
 
 TEST_F(Paths, FoldersOfTimesOrOfOtherSymbolsNeedNone) {
-  write("table/sector=oil/load_date=1/symbol=A/part-0.csv", ticks(100));
-  write("table/sector=oil/load_date=2/symbol=A/part-0.csv", ticks(101, 1));
-  write("table/sector=gas/load_date=1/symbol=B/part-0.csv", ticks(100));
+  write("table/sector=oil/date=1/symbol=A/part-0.csv", ticks(100));
+  write("table/sector=oil/date=2/symbol=A/part-0.csv", ticks(101, 1));
+  write("table/sector=gas/date=1/symbol=B/part-0.csv", ticks(100));
   EXPECT_EQ(read(folder / "table").size(), 9);
 }
 

@@ -60,6 +60,12 @@ bool BarCheck::take(const Quote& bar, Census& census) {
                                                : last.time == bar.time;
   const bool is_tick = kind == RowKind::kTickOrBar && options_.repeats == RepeatRule::kAsk &&
                        !is_jump(last.price, price, 1.1);
+  // Downloads overlap, and a table may lie beside its copy in another form.
+  if (kind != RowKind::kTickOrBar && last.time == bar.time && price == last.price &&
+      census.has_members()) {
+    ++copies_;
+    return false;
+  }
   if (is_repeat && !is_tick && price != last.price && options_.repeats != RepeatRule::kLast) {
     if (options_.repeats == RepeatRule::kFirst) return false;
     throw UnclearBar(
@@ -79,6 +85,10 @@ void BarCheck::finish(Census& census) {
   release(census);
   splits_.finish(census);
   shifts_.finish(census);
+  if (copies_ != 0) {
+    census.report().note(
+        fmt::format("bars that repeat another count once: {}", fmt::group_digits(copies_)));
+  }
   if (!pause_note_.empty()) census.report().note(pause_note_);
 }
 

@@ -53,6 +53,7 @@ class BarCheck {
   /// The most days that a symbol had no bar while others had, if that is over max_gap.
   std::int64_t longest_pause_ = 0;
   std::string pause_note_;
+  std::uint64_t copies_ = 0;
   SplitCheck splits_;
   ShiftCheck shifts_;
 };

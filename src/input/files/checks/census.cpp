@@ -15,6 +15,7 @@ void Census::start_file(const Layout& layout, std::uint64_t header_lines) {
            shown(layout.headings[layout.series[0].ask])};
   lines_before_ = header_lines;
   has_parts_ |= layout.has_parts();
+  has_members_ = layout.is_member;
   are_exports_ &= layout.origin == Origin::kLog;
   if (layout.kind != RowKind::kQuote)
     (layout.is_stamped_at_end ? ended_file_ : started_file_) = layout.file;

@@ -54,6 +54,8 @@ class Census {
   /// By listing. While no file has_parts(), a listing's number is its symbol's.
   std::span<const SymbolId> symbol_of() const { return symbol_of_; }
   bool has_parts() const { return has_parts_; }
+  /// Whether the input is a folder or an archive.
+  bool has_members() const { return has_members_; }
   /// Whether the rows need a BarCheck.
   bool has_bars() const { return !ended_file_.empty() || !started_file_.empty() || may_split_; }
   /// What a column of ratios has stated since the last call.
@@ -176,6 +178,7 @@ class Census {
   std::string unordered_file_;
   bool runs_forward_ = false;
   bool has_parts_ = false;
+  bool has_members_ = false;
   /// Whether every file is a log's export, whose columns are right however few quotes are usable.
   bool are_exports_ = true;
   std::uint64_t lone_bids_ = 0;

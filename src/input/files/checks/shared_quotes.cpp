@@ -10,8 +10,10 @@ namespace comove {
 namespace {
 
 constexpr std::size_t kMostSamples = 1 << 17;
-/// A few trades may be alike by chance. A quote that many files have is compared for the first.
-constexpr std::size_t kLeastShared = 8;
+/// A few trades may be alike by chance, and in a sample those between them do not show.
+constexpr std::size_t kLeastShared = 3;
+constexpr std::size_t kLeastSharedInSample = 8;
+/// A quote that many files have is compared for the first.
 constexpr std::size_t kMostRivals = 4;
 constexpr std::string_view kRemedy =
     "move one away, or give --repeats last if the rows of both are to be read";
@@ -50,8 +52,8 @@ std::vector<std::uint64_t> hash_quotes(const Batch& batch) {
 void SharedQuotes::add(const Layout& layout, const Batch& batch) {
   if (!layout.is_member) return;
   if (files_.empty() || files_.back().number != layout.number) {
-    files_.push_back({layout.number, layout.file, layout.is_parquet,
-                      layout.kind <= RowKind::kTickOrBar && layout.origin != Origin::kLog});
+    files_.push_back(
+        {layout.number, layout.file, layout.is_parquet, layout.kind <= RowKind::kTickOrBar});
   }
   File& file = files_.back();
   for (const auto* splits : {&batch.splits, &batch.split_rows}) {
@@ -110,8 +112,9 @@ void SharedQuotes::check_overlaps() {
     sample = end;
   }
   for (std::vector<UnixNanos>& own : times) std::ranges::sort(own);
+  const std::size_t least = limit_ == kNoLimit ? kLeastShared : kLeastSharedInSample;
   for (const auto& [pair, shared] : pairs) {
-    if (shared.samples >= kLeastShared && shared.first < shared.last &&
+    if (shared.samples >= least && shared.first < shared.last &&
         (shared.fill(times[pair.first]) || shared.fill(times[pair.second]))) {
       throw Error("{} and {}: both have the same quotes from about {} to {}; {}",
                   files_[pair.first].name, files_[pair.second].name, in_utc(shared.first),

@@ -38,6 +38,8 @@ class SharedQuotes {
   void check_overlaps();
 
  private:
+  static constexpr std::uint64_t kNoLimit = ~std::uint64_t{0};
+
   struct File {
     std::uint64_t number = 0;
     std::string name;
@@ -63,7 +65,7 @@ class SharedQuotes {
   /// The quotes whose hashes are no greater than the limit, which halves whenever they are many.
   /// So a quote is sampled in all its files or in none.
   std::vector<Sample> samples_;
-  std::uint64_t limit_ = ~std::uint64_t{0};
+  std::uint64_t limit_ = kNoLimit;
 };
 
 }  // namespace comove

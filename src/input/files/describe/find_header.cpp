@@ -211,12 +211,22 @@ bool lists_splits(std::string_view file, std::string_view start, const ReadOptio
   return false;
 }
 
-std::string why_no_header(std::string_view start, const ReadOptions& options) {
+std::string why_no_header(std::string_view file, std::string_view start,
+                          const ReadOptions& options) {
   if (const std::string_view why = other_format(start); !why.empty()) return std::string{why};
   const Row row = first_row(start, options);
   if (row.empty()) return "is empty";
   if (!is_text(start) || !std::ranges::all_of(row, is_utf8)) return std::string{kNotText};
   const std::string line = shown(start.substr(0, start.find('\n')));
+  for (const Partition& folder : partitions_of(file)) {
+    if (!is_among(heading_key(folder.key), {headings::kTime}) || !options.time_column.empty() ||
+        std::ranges::any_of(row, is_value))
+      continue;
+    return fmt::format(
+        "has no heading for the time at or below {}; give --time-column its heading, or {} if the "
+        "folders have it",
+        line, shown(folder.key));
+  }
   if (row.size() == 1) {
     CsvRows words{start, ' '};
     const std::size_t first = words.next() ? words.cells().size() : 0;

@@ -21,6 +21,7 @@ bool has_rows_of_prices(std::string_view start, const ReadOptions& options, bool
 bool lists_splits(std::string_view file, std::string_view start, const ReadOptions& options);
 
 /// The cause and the remedy, for a file in which find_header() found nothing.
-std::string why_no_header(std::string_view start, const ReadOptions& options);
+std::string why_no_header(std::string_view file, std::string_view start,
+                          const ReadOptions& options);
 
 }  // namespace comove

@@ -292,6 +292,13 @@ void refuse_unread_prices(const Layout& layout, const Header& header) {
 }
 
 void refuse_fields(const Layout& layout, const Header& header) {
+  if (const std::string& first = layout.series[0].symbol; first.starts_with("('")) {
+    throw Error(
+        "the heading {} has several levels of pandas in one; save the table with a row for each, "
+        "or "
+        "give --layout wide if it is a symbol",
+        shown(first));
+  }
   const std::size_t all = layout.series.size();
   const std::size_t words = std::ranges::count_if(layout.series, is_word, &Layout::Series::symbol);
   std::vector<std::size_t> one;

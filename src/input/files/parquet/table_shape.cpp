@@ -1,15 +1,22 @@
 #include "files/parquet/table_shape.hpp"
 
+#include <arrow/io/memory.h>
+#include <arrow/ipc/dictionary.h>
+#include <arrow/ipc/reader.h>
 #include <arrow/type.h>
 #include <arrow/type_traits.h>
+#include <arrow/util/base64.h>
 #include <arrow/util/key_value_metadata.h>
 #include <parquet/metadata.h>
+#include <parquet/schema.h>
 
 #include <algorithm>
 #include <boost/json/parse.hpp>
+#include <ranges>
 
 #include "base/error.hpp"
 #include "files/bytes/csv.hpp"
+#include "files/parquet/outcome.hpp"
 
 namespace comove::parquet_files {
 namespace {
@@ -30,12 +37,36 @@ std::string text_at(const boost::json::value& notes, const char* pointer) {
   return found != nullptr && found->is_string() ? std::string(found->get_string()) : "";
 }
 
-/// Spark stores its instants as INT96, a type that has no zone.
-Row instants_of_spark(const parquet::FileMetaData& footer) {
+bool has_int96(const parquet::FileMetaData& footer) {
+  return std::ranges::any_of(std::views::iota(0, footer.num_columns()), [&](int column) {
+    return footer.schema()->Column(column)->physical_type() == parquet::Type::INT96;
+  });
+}
+
+/// INT96 is a type that has no zone, so only its writer's notes say which such times are instants.
+Row noted_instants(const parquet::FileMetaData& footer, std::string_view failure) {
   Row names;
   for (const auto& field :
        noted_list(footer, "org.apache.spark.sql.parquet.row.metadata", "/fields")) {
     if (text_at(field, "/type") == "timestamp") names.push_back(text_at(field, "/name"));
+  }
+  const auto& notes = footer.key_value_metadata();
+  if (notes && notes->Contains("ARROW:schema")) {
+    const std::string bytes =
+        take(arrow::util::base64_decode(notes->Get("ARROW:schema").ValueOr("")), failure);
+    arrow::io::BufferReader stored(arrow::Buffer::FromString(bytes));
+    arrow::ipc::DictionaryMemo unused;
+    const auto schema = take(arrow::ipc::ReadSchema(&stored, &unused), failure);
+    for (const auto& field : schema->fields()) {
+      const auto* times = dynamic_cast<const arrow::TimestampType*>(field->type().get());
+      if (times != nullptr && !times->timezone().empty()) names.push_back(field->name());
+    }
+    return names;
+  }
+  for (const auto& column : noted_list(footer, "pandas", "/columns")) {
+    if (text_at(column, "/pandas_type") == "datetimetz") {
+      names.push_back(text_at(column, "/field_name"));
+    }
   }
   return names;
 }
@@ -113,7 +144,8 @@ TableShape shape_of(const arrow::Schema& schema, const parquet::FileMetaData& fo
     return std::ranges::count(frame.index, schema.field(column.place)->name()) > 0;
   };
   TableShape shape{.types = {.is_own = is_own(schema, footer)}};
-  const Row instants = instants_of_spark(footer);
+  const Row instants =
+      has_int96(footer) ? noted_instants(footer, path + ": its schema is damaged") : Row{};
   // The export of a log is known by its headings, whoever has copied it.
   const bool is_plain = shape.types.is_own || schema.GetFieldIndex("version") == 4;
   for (int place = 0; place < schema.num_fields(); ++place) {
@@ -129,7 +161,8 @@ TableShape shape_of(const arrow::Schema& schema, const parquet::FileMetaData& fo
     if (arrow::is_floating(*field.type()) || arrow::is_decimal(*field.type())) {
       shape.types.fractional.push_back(field.name());
     }
-    shape.columns.push_back({place, {std::ranges::count(instants, field.name()) > 0, is_plain}});
+    const bool is_in_utc = std::ranges::count(instants, field.name()) > 0;
+    shape.columns.push_back({place, {is_in_utc, is_plain}});
   }
   std::ranges::stable_partition(shape.columns, is_index);
 

@@ -122,11 +122,9 @@ inline constexpr auto kCondition = std::to_array<std::string_view>(
 inline constexpr auto kOtherDateParts = std::to_array<std::string_view>(
     {"expir", "expdate", "matur", "settle", "valuedate", "deliver"});
 
-/// The keys of folders that divide a table by time, and parts of such keys.
-inline constexpr auto kShortPeriod = std::to_array<std::string_view>(
-    {"y", "m", "d", "h", "yr", "hr", "mm", "dd", "hh", "ds", "ym", "ymd", "min"});
-inline constexpr auto kPeriodParts = std::to_array<std::string_view>(
-    {"year", "yyyy", "quarter", "month", "week", "day", "date", "hour", "minute", "time"});
+/// The keys of folders that divide a table by time, apart from kTime.
+inline constexpr auto kPeriod = std::to_array<std::string_view>(
+    {"year", "quarter", "month", "week", "day", "hour", "minute", "ds", "yyyy", "mm", "dd", "hh"});
 
 /// Remarks and row numbers, which a wide table may have beside its prices.
 inline constexpr auto kRemark =

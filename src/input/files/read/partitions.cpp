@@ -10,11 +10,7 @@
 namespace comove {
 
 bool Partition::is_of_time() const {
-  const std::string name = heading_key(key);
-  const auto has = [&](std::string_view part) { return name.find(part) != name.npos; };
-  return is_among(name, {headings::kTime, headings::kShortPeriod}) ||
-         (std::ranges::any_of(headings::kPeriodParts, has) &&
-          std::ranges::none_of(headings::kOtherDateParts, has));
+  return is_among(heading_key(key), {headings::kTime, headings::kPeriod});
 }
 
 bool Partition::is_headed(std::string_view heading) const {

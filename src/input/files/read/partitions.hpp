@@ -13,7 +13,8 @@ struct Partition {
   std::string key;
   std::string value;
 
-  /// Whether it divides the rows by their time, as `year` and `trade_date` do.
+  /// Whether it divides the rows by their time, as `year` and `date` do. A `contract_month` does
+  /// not.
   bool is_of_time() const;
   /// Whether a flag names it as a column.
   bool is_named_in(const Schema& schema) const;
