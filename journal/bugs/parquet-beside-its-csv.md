@@ -1,0 +1,11 @@
+# A table beside its CSV was stored twice
+
+**Found by** a model that tested the files of other programs. A folder with `day.csv` and `day.parquet` gave 2,400 quotes for 1,200, with exit 0.
+
+**Cause.** Copies were known by their headings and lines of text.
+
+**Fix.** Files are also [compared by their quotes](../same-quotes.md). An exact copy is left out, an equal bar counts once, and a shared stretch of ticks stops the job.
+
+**Tests.** `tests/unit/files/copies_test.cpp`, and `test_a_table_beside_its_csv_is_read_once_or_refused` in `tests/e2e/parquet_cases.py`.
+
+**Cost.** A folder takes about 15% more processor time, and one with a copy is read twice.
