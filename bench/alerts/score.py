@@ -162,8 +162,7 @@ def main(comove: str, data: str, year: str = "2023", *flags: str) -> None:
         large = replay(comove, market, {"when": "pnl", "steps": 30, "above": 7e5}, with_books)
     report("pnl at 3 deviations", score_losses(market, books, unusual))
     quotes = market.is_quoted.astype(float)
-    recent = (quotes.rolling(WINDOW, min_periods=1).sum() if "--trading-time" in flags
-              else gains.in_last(quotes, WINDOW * STEP))
+    recent = gains.in_last(quotes, WINDOW * STEP)
     expected = gains.deviations(market.returns, books, 10 * STEP, (recent > 0).sum(axis=1))
     report("  against numpy", compare(unusual, "deviations", expected, 3))
     report("pnl above 700,000", score_losses(market, books, large))

@@ -11,6 +11,7 @@
 #include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "files/lists/symbol_list.hpp"
+#include "wire/list_reach.hpp"
 #include "wire/settings.hpp"
 #include "wire/view.hpp"
 
@@ -127,6 +128,10 @@ void PastFlags::read(Version from, Version to, LogReturns returns, const EachWin
   wire::Settings settings = selection.applied_to(file_settings());
   if (has_list() && settings.trading_time()) {
     settings.set_list_reach(std::min(kReachOverNights * wire::reach(settings), wire::kMaxReach));
+  }
+  // Rules on gains look as far back as the reach, so it is at least that of a cluster.
+  if (selection.recalls_past) {
+    settings.set_list_reach(std::max(settings.list_reach(), wire::default_list_reach(settings)));
   }
   ReadOptions options = read_options_;
   options.takes_splits = true;

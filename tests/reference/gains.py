@@ -34,6 +34,22 @@ def in_last(table: pd.DataFrame, seconds: int) -> pd.DataFrame:
     return pd.DataFrame(total[1:] - total[first], table.index, table.columns)
 
 
+def pooled(sizes: pd.DataFrame, moves: pd.DataFrame) -> pd.DataFrame:
+    """Each bar's size, with its neighbours' until they have 200 moves or are 15 minutes away.
+
+    The tables have a row for each day, and a column for each time of day.
+    """
+    times = sizes.columns.to_numpy()
+    result = pd.DataFrame(np.nan, sizes.index, sizes.columns)
+    for away in range(900, -1, -60):
+        near = (abs(times[:, None] - times) <= away).astype(float)
+        total, steps, moved = (it.fillna(0).astype(float).to_numpy() @ near
+                               for it in (sizes, sizes > 0, moves))
+        mean = total / np.where(steps > 0, steps, np.nan)
+        result = result.mask((moved >= 200) | (away == 900), mean)
+    return result
+
+
 def scales(returns: pd.DataFrame, listed: pd.Series | None = None) -> pd.Series:
     """The usual size of a return at each version of minute bars, or on the first day its own.
 
@@ -43,7 +59,8 @@ def scales(returns: pd.DataFrame, listed: pd.Series | None = None) -> pd.Series:
     sizes /= returns.shape[1] if listed is None else listed
     days, times = np.divmod(sizes.index, DAY)
     table = sizes.where(sizes > 0).set_axis([days, times]).unstack()
-    usual = table.rolling(5, min_periods=1).median().shift().fillna(table).stack()
+    moves = (returns != 0).sum(axis=1).set_axis([days, times]).unstack().where(table > 0)
+    usual = pooled(table, moves).rolling(5, min_periods=1).median().shift().fillna(table).stack()
     return usual.reindex(zip(days, times)).set_axis(sizes.index).where(sizes > 0, 0)
 
 

@@ -75,14 +75,6 @@ Stake total_of(const Positions& positions) {
   return total;
 }
 
-Positions unmatched(const Positions& positions, const ReturnHistory* history) {
-  Positions found;
-  std::ranges::copy_if(positions, std::back_inserter(found), [&](const Position& position) {
-    return history == nullptr || !history->knows(position.key);
-  });
-  return found;
-}
-
 void GroupRisks::move_to(const wire::Result& result, HistoryPtr history, Factors factors) {
   result_ = &result;
   history_ = std::move(history);

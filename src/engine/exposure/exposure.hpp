@@ -34,9 +34,6 @@ struct Deviation {
 
 Stake total_of(const Positions& positions);
 
-/// Those whose instruments the market does not have. With no history, that is all.
-Positions unmatched(const Positions& positions, const ReturnHistory* history);
-
 /// The groups of one view's results, one result at a time.
 class GroupRisks {
  public:

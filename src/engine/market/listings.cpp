@@ -95,6 +95,13 @@ Version Listings::aged_to(Version version, const wire::Settings& settings) const
   return std::min(version, last_open + wire::step_of(settings));
 }
 
+std::uint32_t Listings::count_quoted(Version version, const wire::Settings& settings) const {
+  const Version after =
+      version - std::max(settings.window(), settings.max_gap()) * wire::step_of(settings);
+  return std::ranges::count_if(
+      listings_, [after](const Listing& it) { return it.seen > after && it.tick.price != 0; });
+}
+
 void Listings::mark_all_seen(Version version) {
   for (Listing& listing : listings_) listing.seen = version;
 }

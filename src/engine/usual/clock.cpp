@@ -37,7 +37,7 @@ std::int64_t bar_index(std::int64_t version, std::int64_t start, std::int64_t ba
   return floor_div(version - 1, bar_s) - floor_div(start - 1, bar_s);
 }
 
-void measure(const wire::Step& step, wire::Usual& usual) {
+void measure(const wire::Step& step, std::uint32_t instruments, wire::Usual& usual) {
   std::uint64_t sum = 0;
   std::uint32_t moves = 0;
   for (const auto* returns : {&step.returns(), &step.unslotted_returns()}) {
@@ -48,8 +48,7 @@ void measure(const wire::Step& step, wire::Usual& usual) {
   }
   if (moves == 0 || step.after_hours()) return;
   usual.set_moves(moves);
-  usual.set_size(
-      std::max<std::uint64_t>(1, sum * kSizeUnits / std::max(step.instruments(), moves)));
+  usual.set_size(std::max<std::uint64_t>(1, sum * kSizeUnits / std::max(instruments, moves)));
 }
 
 }  // namespace
@@ -117,10 +116,10 @@ std::uint64_t Clock::Day::size_at(std::int64_t version, std::int64_t today,
   return pool.steps == 0 ? 0 : pool.sizes / pool.steps;
 }
 
-void Clock::stamp(wire::Step& step) const {
+void Clock::stamp(wire::Step& step, std::uint32_t instruments) const {
   if (step.settings().step_s() > kHour) return;
   wire::Usual usual;
-  measure(step, usual);
+  measure(step, instruments, usual);
   const bool is_open = usual.size() > 0;
   if (!is_open && days_.empty()) return;
   // While the market is closed its time stands still, and so do the figures that go by it.

@@ -24,8 +24,11 @@ class Clock {
   /// Empty until the market has opened.
   std::string save() const;
 
-  /// Sets `usual` in the step that is to be added next.
-  void stamp(wire::Step& step) const;
+  /// Sets `usual` in the step that is to be added next. Its size is a mean over so many
+  /// instruments.
+  void stamp(wire::Step& step, std::uint32_t instruments) const;
+  /// The same over all that are listed, as before format 8.
+  void stamp(wire::Step& step) const { stamp(step, step.instruments()); }
 
   /// Takes every step in order. It reads only what stamp() has set.
   void add(const wire::Step& step);

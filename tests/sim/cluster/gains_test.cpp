@@ -170,5 +170,73 @@ TEST(GainSabotage, ATradeThatCountsOneStepOffIsCaught) {
   EXPECT_THAT(accountant.audit(1), testing::Contains(testing::HasSubstr("is wrong")));
 }
 
+/// Asks as the API does, until it is answered.
+bool answers(RiskFirm& firm, const std::string& user, std::int64_t from, std::int64_t to,
+             bool is_live) {
+  risk::Service& service = *firm.services[0];
+  risk::Gains::Question question{{{service.books().head_of("alpha"), to_version(from)}},
+                                 to_version(to),
+                                 is_live,
+                                 1min,
+                                 {.name = user}};
+  for (int tries = 0; tries < 50; ++tries) {
+    const auto status = service.gains().ask(
+        question, [](auto&, auto, auto) {}, [] {});
+    if (status == risk::Gains::Status::kReady) return true;
+    firm.world.run_for(10ms);
+  }
+  return false;
+}
+
+TEST(GainRoom, BoundsEachUserAndAllAndRefusesNobody) {
+  constexpr std::size_t kMiB = 1 << 20;
+  RiskFirm firm(1);
+  firm.world.run_for(45s);
+  risk::Gains& gains = firm.services[0]->gains();
+  gains.set_room({.of_one = 20 * kMiB, .of_all = 50 * kMiB});
+  const std::int64_t newest = count(firm.services[0]->market().newest()->version());
+  for (int back = 1; back <= 40; ++back) {
+    const std::string user = back % 2 == 0 ? "ann" : fmt::format("user-{}", back);
+    ASSERT_TRUE(answers(firm, user, newest - 42, newest - back, false)) << back;
+    ASSERT_TRUE(answers(firm, "ann", newest - back, newest, true)) << back;
+    EXPECT_LE(gains.kept().of("ann"), 21 * kMiB);
+    EXPECT_LE(gains.kept().of_all(), 51 * kMiB);
+  }
+  firm.world.run_for(80s);
+  EXPECT_EQ(gains.kept().of("user-39"), 0U);
+}
+
+TEST(BookShares, ThatWereDatedTooEarlyCountFromTheirEntry) {
+  RiskFirm firm(1);
+  const auto put = [&](double value, const std::vector<std::string>& shares, Version shown) {
+    std::optional<risk::BookHead> former;
+    if (const auto* entry = firm.catalog().find("book/old")) former.emplace(*entry);
+    const users::Thing thing{users::Thing::Kind::kBook, "user:ann", shares};
+    firm.make(risk::draft_revision("old", thing, former ? &*former : nullptr, nullptr,
+                                   {{"S1", value}}, {}, shown, {}, 7)
+                  .change);
+    const Version sealed = to_version(firm.catalog().find("book/old")->sealed());
+    firm.world.run_for(2s);
+    return sealed;
+  };
+  const Version made = put(1, {}, {});
+  for (const double value : {2, 3, 4}) put(value, {}, made);
+  const Version shared = put(5, {"user:bob"}, made);
+  for (const double value : {6, 7, 8}) put(value, {"manage:user:bob"}, shared + 5s);
+  // What it has of the earlier entries is then read from the log.
+  firm.world.run_for(40s);
+
+  risk::Books& books = firm.services[0]->books();
+  const users::Caller bob{.name = "user:bob", .rights = {users::Right::kRead}};
+  for (const Version from : {Version{}, made, shared - 1s, shared, shared + 3s}) {
+    std::optional<Version> after;
+    const auto is_known = [&] {
+      return (after = books.readable_after(bob, books.head_of("old"), from)).has_value();
+    };
+    ASSERT_TRUE(firm.world.run_until(is_known, 5s));
+    EXPECT_EQ(after, std::max(from, shared));
+  }
+}
+
 }  // namespace
 }  // namespace comove::sim

@@ -250,5 +250,25 @@ TEST(Admission, RefusesWhatCannotBeComputed) {
   EXPECT_EQ(firm.put(list), "made");
 }
 
+TEST(ListShares, OfTheLastReleaseCountFromTheLatestDateThatTheyCanHave) {
+  wire::ListView list = list_of("old", 3, "user:ann");
+  list.set_defined_after(200);
+  for (const std::int64_t date : {100, 200}) {
+    list.add_shares(fmt::format("user:{}", date));
+    list.add_shared_after(date);
+  }
+  wire::CatalogEntry entry;
+  entry.set_key(kViewPrefix + "old");
+  entry.set_value(list.SerializeAsString());
+  entry.set_sealed(300);
+  const Definition read = definition_in(&entry);
+  EXPECT_THAT(read->shared_after(), testing::ElementsAre(200, 300, 0));
+
+  // Once it has been stored again, the dates stay.
+  entry.set_value(read->SerializeAsString());
+  entry.set_sealed(400);
+  EXPECT_THAT(definition_in(&entry)->shared_after(), testing::ElementsAre(200, 300, 0));
+}
+
 }  // namespace
 }  // namespace comove::lists

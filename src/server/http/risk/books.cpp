@@ -73,8 +73,8 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
 
 json::object RiskApi::describe(const users::Caller& who, const risk::BookHead& head,
                                const risk::Positions& positions, const users::Thing& thing) {
-  const risk::LiveMarket& market = service_.market();
-  json::object fields = risk::describe_book(head, positions, market.newest().get(), market.step());
+  json::object fields =
+      risk::describe_book(head, positions, instruments(), service_.market().step());
   fields["shares"] = screen::array_of(thing.shares);
   fields["may_manage"] = users::may(who, Action::kManage, thing);
   return fields;
@@ -90,7 +90,7 @@ Jobs::Step RiskApi::get_book(const Call& call, Version version) {
         "no such book");
   }
   const auto [revision, is_coming] = service_.books().shown_to(call.who, head, version);
-  if (is_coming || service_.market().is_filling()) return Jobs::Wait{};
+  if (is_coming || awaits_instruments()) return Jobs::Wait{};
   if (!revision) return lost(call.id, version);
   json::object fields = describe(call.who, *revision->head, revision->positions, head->thing());
   fields["positions"] = risk::describe_positions(revision->positions);
@@ -113,8 +113,7 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   const auto [present, is_coming] = former ? books.at(former) : risk::Books::Found{};
   const bool is_as_expected = call.preconditions.hold(former ? books.revision_of(*former) : 0);
   // Positions that are to be replaced may never come.
-  if ((is_coming && (is_patch || !is_as_expected)) || service_.market().is_filling())
-    return Jobs::Wait{};
+  if ((is_coming && (is_patch || !is_as_expected)) || awaits_instruments()) return Jobs::Wait{};
   if (is_patch && !present) return lost(call.id, Version::max());
   // The change carries the trades since the last, so before format 8 many must be folded first.
   if (format() < wire::kFormat8 && books.traded_bytes(call.id) > 2 * risk::Books::kBusyBytes) {
@@ -245,7 +244,7 @@ void RiskApi::gather(const Asker& asker, Version version,
       work += revision ? revision->positions.size() : kComingWeight;
     }
     open.insert(open.end(), coming.rbegin(), coming.rend());
-    if (!open.empty() || service_.market().is_filling()) {
+    if (!open.empty() || awaits_instruments()) {
       return Jobs::Wait{.is_pause = work >= slice};
     }
     json::array unread;
@@ -295,7 +294,8 @@ void RiskApi::exposure(const Target& target, const history::Subject& subject, Ve
       }
       reply(std::move(answer));
     };
-    const auto make = [=, books = std::move(books)](const history::Scene& scene) {
+    const auto make = [=, listed = instruments().listed,
+                       books = std::move(books)](const history::Scene& scene) {
       // A result of release 0.5.0 or earlier does not state all of these.
       wire::Result result = scene.result();
       result.set_window(scene.window().length());
@@ -303,7 +303,7 @@ void RiskApi::exposure(const Target& target, const history::Subject& subject, Ve
       result.set_market_neutral(scene.window().view().market_neutral());
       const auto returns = std::make_shared<const risk::ReturnHistory>(scene.tape());
       json::object fields = risk::describe_exposure(result, history::rank_of(result, group),
-                                                    returns, books, ranking, limit);
+                                                    {returns, listed}, books, ranking, limit);
       fields["lost"] = unread;
       return history::Answer{.text = screen::compact(fields)};
     };

@@ -155,8 +155,8 @@ Jobs::Step RiskApi::answer_gains(const std::shared_ptr<GainRequest>& request,
     if (std::optional<Jobs::Step> obstacle = choose_books(*request)) return *obstacle;
     request->has_books = true;
   }
-  if (!find_groups(*request)) return Jobs::Wait{};
-  request->report.market = service_.market().newest();
+  if (!find_groups(*request) || awaits_instruments()) return Jobs::Wait{};
+  request->report.market = instruments();
   const auto text = std::make_shared<std::string>();
   const auto write = [text, request](risk::GainLedger& ledger, std::span<Gains::Row> rows,
                                      Version to) {

@@ -23,6 +23,7 @@ RiskApi::RiskApi(Env& env, const Cluster& cluster, const NodeSpec& spec,
       registry_(registry),
       history_(history),
       service_(env, cluster, spec, aliases_in(history.names()), [this] { jobs_.wake(); }),
+      listed_(env, history.archive(), [this] { jobs_.wake(); }),
       jobs_(env, service_.catalog(), publisher, registry) {}
 
 bool RiskApi::handle(Route route, const Request& request, const Target& target,

@@ -11,6 +11,7 @@
 #include "http/routes.hpp"
 #include "risk/books/trades_body.hpp"
 #include "risk/delivery/inbox.hpp"
+#include "risk/gains/listed_symbols.hpp"
 #include "risk/json.hpp"
 #include "risk/service.hpp"
 
@@ -45,6 +46,9 @@ class RiskApi {
     jobs_.change(asker, call, when_ready(std::move(attempt)));
   }
   const Catalog& catalog() { return service_.catalog().copy(); }
+  /// Whether an answer that tells of unmatched symbols must wait for instruments().
+  bool awaits_instruments() { return listed_.is_coming() || service_.market().is_filling(); }
+  risk::Instruments instruments() { return listed_.with(service_.market().newest()); }
   std::uint32_t format() { return active_format(catalog()); }
   /// Removes the call's entry, and another that goes with it. `revision` is the thing's, if that is
   /// not its entry's.
@@ -107,6 +111,7 @@ class RiskApi {
   users::Registry& registry_;
   history::History& history_;
   risk::Service service_;
+  risk::ListedSymbols listed_;
   risk::Inbox::Memo inbox_memo_;
   /// What the batches of that pool of `jobs_` set.
   risk::TradedBooks pooled_;

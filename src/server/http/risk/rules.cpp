@@ -38,7 +38,8 @@ std::string fault_of(const Catalog& catalog, const std::string& id, const risk::
   return {};
 }
 
-json::object describe_entry(const wire::CatalogEntry& entry, risk::Service& service) {
+json::object describe_entry(const wire::CatalogEntry& entry, risk::Service& service,
+                            const risk::Instruments& market) {
   const risk::Aliases& aliases = service.books().aliases();
   const std::chrono::seconds step = service.market().step();
   const risk::Rule rule(entry, aliases, service.rules().is_secured());
@@ -52,10 +53,9 @@ json::object describe_entry(const wire::CatalogEntry& entry, risk::Service& serv
   for (const auto& field : risk::describe_rule(rule.terms)) fields[field.key()] = field.value();
   const std::string fault = fault_of(service.catalog().copy(), id, rule);
   if (!fault.empty()) fields["fault"] = fault;
-  const risk::HistoryPtr history = service.market().newest();
   json::array& unmatched = fields["unmatched"].emplace_array();
   for (const std::string& symbol : rule.terms.symbols()) {
-    if (!history || !history->knows(aliases.key_of(symbol))) unmatched.emplace_back(symbol);
+    if (!market.has(aliases.key_of(symbol))) unmatched.emplace_back(symbol);
   }
   return fields;
 }
@@ -119,7 +119,7 @@ void RiskApi::handle_rule(const Request& request, const Call& call, const Asker&
       const wire::CatalogEntry* entry =
           may_see(call.who, owner_in(call.id)) ? catalog().find(call.key) : nullptr;
       if (entry == nullptr) return no_such("rule", call.name);
-      return tagged(describe_entry(*entry, service_), entry->revision());
+      return tagged(describe_entry(*entry, service_, instruments()), entry->revision());
     });
   }
   if (call.is_delete) {
@@ -131,6 +131,7 @@ void RiskApi::handle_rule(const Request& request, const Call& call, const Asker&
 }
 
 Jobs::Step RiskApi::list_rules(const users::Caller& who) {
+  if (listed_.is_coming()) return Jobs::Wait{};
   json::object fields;
   json::array& rules = fields["rules"].emplace_array();
   std::set<std::string> ids;
@@ -138,7 +139,8 @@ Jobs::Step RiskApi::list_rules(const users::Caller& who) {
     if (may_see(who, owner)) ids.insert(own.ids.begin(), own.ids.end());
   }
   for (const std::string& id : ids) {
-    rules.push_back(describe_entry(*catalog().find(risk::kRulePrefix + id), service_));
+    rules.push_back(
+        describe_entry(*catalog().find(risk::kRulePrefix + id), service_, instruments()));
   }
   return json_response(screen::compact(fields));
 }
@@ -168,6 +170,7 @@ std::optional<Response> RiskApi::resolve(const users::Caller& who, wire::Rule& r
 }
 
 Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
+  if (listed_.is_coming()) return Jobs::Wait{};
   const users::Caller& who = call.who;
   if (!call.is_own()) return no_such("rule", call.name);
   if (std::optional<Response> refusal = resolve(who, rule)) return *refusal;
@@ -183,7 +186,7 @@ Jobs::Step RiskApi::put_rule(const Call& call, wire::Rule rule) {
   const bool is_new = former == nullptr;
   const auto answer = [=, this](wire::CatalogEntry entry) {
     entry.MergeFrom(wanted);
-    return tagged(describe_entry(entry, service_), entry.revision(),
+    return tagged(describe_entry(entry, service_, instruments()), entry.revision(),
                   is_new ? Status::created : Status::ok);
   };
   if (!is_new && former->value() == wanted.value()) return Jobs::as_it_is(answer(*former));

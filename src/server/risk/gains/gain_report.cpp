@@ -132,7 +132,7 @@ std::string GainReport::write(GainLedger& ledger, std::span<Gains::Row> rows, Ve
     const std::vector<Name> all = ledger.names(*book.row->account);
     Stake unmatched;
     for (const Name& name : all) {
-      if (name.value == 0 || !name.symbol.empty() || (market && market->knows(name.key))) continue;
+      if (name.value == 0 || !name.symbol.empty() || market.has(name.key)) continue;
       unmatched.add(Position{name.key, name.value});
     }
     own["unmatched"] = json::object{{"size", unmatched.size}, {"gross", money(unmatched.gross)}};

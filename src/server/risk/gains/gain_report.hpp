@@ -9,6 +9,7 @@
 
 #include "comove/result.pb.h"
 #include "risk/gains/gains.hpp"
+#include "risk/gains/listed_symbols.hpp"
 
 namespace comove::risk {
 
@@ -18,8 +19,8 @@ struct GainReport {
   std::string view;
   /// The view's groups at the end, if it has any.
   std::optional<wire::Result> result;
-  /// It tells which positions are unmatched, and may be null.
-  HistoryPtr market;
+  /// It tells which positions are unmatched.
+  Instruments market;
   /// How many books are shown, and how many names of each.
   std::size_t limit = 0;
   std::size_t names = 0;

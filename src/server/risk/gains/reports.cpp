@@ -4,6 +4,7 @@
 #include <array>
 #include <cmath>
 #include <functional>
+#include <iterator>
 #include <ranges>
 #include <vector>
 
@@ -107,9 +108,11 @@ struct Exposure {
 }  // namespace
 
 json::object describe_book(const BookHead& head, const Positions& positions,
-                           const ReturnHistory* history, std::chrono::seconds step) {
+                           const Instruments& market, std::chrono::seconds step) {
   const Stake total = total_of(positions);
-  Positions unknown = unmatched(positions, history);
+  Positions unknown;
+  std::ranges::copy_if(positions, std::back_inserter(unknown),
+                       [&](const Position& it) { return !market.has(it.key); });
   std::ranges::stable_sort(unknown, std::greater{},
                            [](const auto& it) { return std::abs(it.value); });
   json::object lacking = describe_unmatched(total_of(unknown));
@@ -139,10 +142,10 @@ Ranking parse_ranking(std::string_view word) {
 }
 
 json::object describe_exposure(const wire::Result& result, std::size_t rank,
-                               const HistoryPtr& history, std::span<const RevisionPtr> books,
+                               const Instruments& market, std::span<const RevisionPtr> books,
                                Ranking ranking, std::size_t limit) {
   GroupRisks groups;
-  groups.move_to(result, history);
+  groups.move_to(result, market.history);
   const wire::Group& group = result.groups(static_cast<int>(rank));
   // Each position is looked up once, since that is nearly all the work.
   absl::flat_hash_map<std::uint64_t, Instrument> instruments;
@@ -161,7 +164,9 @@ json::object describe_exposure(const wire::Result& result, std::size_t rank,
     for (const Position& position : book->positions) instruments.prefetch(position.key);
     for (const Position& position : book->positions) {
       const auto found = instruments.find(position.key);
-      exposure.add(position, found != instruments.end() ? found->second : Instrument{});
+      exposure.add(position, found != instruments.end()
+                                 ? found->second
+                                 : Instrument{.is_known = market.has(position.key)});
     }
     total.add(exposure);
   }

@@ -9,12 +9,13 @@
 
 #include "comove/result.pb.h"
 #include "risk/books/book.hpp"
+#include "risk/gains/listed_symbols.hpp"
 
 namespace comove::risk {
 
-/// All but the positions. `history` is null if the market has had no version.
+/// All but the positions.
 boost::json::object describe_book(const BookHead& head, const Positions& positions,
-                                  const ReturnHistory* history, std::chrono::seconds step);
+                                  const Instruments& market, std::chrono::seconds step);
 boost::json::object describe_positions(Positions positions);
 
 enum class Ranking { kSensitivity, kNet, kGross, kShare };
@@ -22,9 +23,9 @@ enum class Ranking { kSensitivity, kNet, kGross, kShare };
 /// Empty text is the default. Throws Error, listing the words, for any other.
 Ranking parse_ranking(std::string_view word);
 
-/// The books' exposure to the group of that rank. `history` is of the result's version.
+/// The books' exposure to the group of that rank. The market's history is of the result's version.
 boost::json::object describe_exposure(const wire::Result& result, std::size_t rank,
-                                      const HistoryPtr& history, std::span<const RevisionPtr> books,
+                                      const Instruments& market, std::span<const RevisionPtr> books,
                                       Ranking ranking, std::size_t limit);
 
 }  // namespace comove::risk

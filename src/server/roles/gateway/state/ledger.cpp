@@ -171,7 +171,11 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   wire::Step step = keeper_.stepper().book().seal(version, slot_limit, trail);
   sealed_ = version;
   step.set_in_turn(in_turn);
-  if (format_ >= 7) clock_.stamp(step);
+  if (format_ >= wire::kFormat8) {
+    clock_.stamp(step, book().listings().count_quoted(version, step.settings()));
+  } else if (format_ >= 7) {
+    clock_.stamp(step);
+  }
   clock_.add(step);
   turns_.add(step);
   note_gaps(step);

@@ -1,0 +1,49 @@
+"""Instruments that stand still, trade seldom or stop."""
+
+import numpy as np
+import pandas as pd
+
+from support import LocalCluster, comove, json_lines, wait_for
+from support.api import ask, get
+from support.made_market import names_of, write_quotes
+
+OPEN = 1_700_000_040
+
+
+def prices(names, days, minutes):
+    random = np.random.default_rng(1)
+    steps = days * minutes
+    returns = random.standard_normal((steps, names))
+    returns += np.repeat(random.standard_normal((steps, 4)), names // 4, axis=1)
+    times = [OPEN + 86_400 * day + 60 * minute for day in range(days) for minute in range(minutes)]
+    return pd.DataFrame(100 * np.exp(1e-3 * returns.cumsum(0)), times, names_of(names))
+
+
+def test_a_thin_or_still_stock_is_matched(tmp_path):
+    quoted = prices(8, 1, 200).assign(PEG=100.0, THIN=lambda it: it.iloc[:, 0].iloc[::15])
+    with LocalCluster(tmp_path / "cluster", "--step", 60, "--searchers", 1) as cluster:
+        cluster.run("feed", write_quotes(tmp_path / "quotes.csv", quoted))
+        last = wait_for(lambda: get(cluster, "/v1/range").get("last") == OPEN + 200 * 60)
+        held = dict.fromkeys([quoted.columns[0], "PEG", "THIN", "WRONG"], 1)
+        book = ask(cluster, "PUT", "/v1/books/alpha", {"positions": held})[1]
+        assert last and book["unmatched"]["symbols"] == ["WRONG"]
+        assert get(cluster, "/v1/pnl")["books"][0]["unmatched"]["size"] == 1
+
+
+def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(tmp_path):
+    quoted = prices(60, 2, 300)
+    quoted.iloc[20:, 0] = np.nan
+    path = write_quotes(tmp_path / "quotes.csv", quoted)
+    flags = ["--step", 60, "--trading-time"]
+    views = ["--view", "unwinds,residual", "--view", "long,window=600"]
+    with LocalCluster(tmp_path / "cluster", *flags, *views, "--searchers", 1) as cluster:
+        cluster.run("feed", path)
+        last = int(quoted.index[-1]) + 60
+        wait_for(lambda: cluster.get(f"/v1/results/{last}?view=unwinds")[0] == 200)
+        live = cluster.run("export", "results", "--view", "unwinds").stdout
+
+    def digests(text):
+        return {it["version"]: it["digest"] for it in json_lines(text) if "digest" in it}
+
+    replayed = comove("replay", path, *flags, "--residual", "--json", "--effort", 0.05).stdout
+    assert len(set(digests(live).values())) > 200 and digests(live) == digests(replayed)
