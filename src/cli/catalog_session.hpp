@@ -18,6 +18,8 @@ class CatalogSession {
   /// Waits for a current copy of the entries that start with these, and for the cluster's time.
   CatalogSession(SystemEnv& env, const Cluster& cluster, std::vector<std::string> prefixes);
 
+  SystemEnv& env() const { return env_; }
+  const Cluster& cluster() const { return cluster_; }
   const Catalog& copy() const { return catalog_.copy(); }
   /// Waits until the copy has all that was made before now.
   void catch_up();

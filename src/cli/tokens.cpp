@@ -6,12 +6,14 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/error.hpp"
 #include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
 #include "cli/reinstate.hpp"
+#include "cli/revocation.hpp"
 #include "cluster/cluster_file.hpp"
 #include "users/entries.hpp"
 #include "users/held_access.hpp"
@@ -72,6 +74,10 @@ users::Caller holder_of(const Options& options, UnixNanos now) {
                        .since = now,
                        .until = now + std::chrono::round<Duration>(options.days * 24h)};
   for (const std::string& right : options.rights) holder.rights.insert(users::parse_right(right));
+  if (holder.rights.contains(users::Right::kCreate) &&
+      !holder.rights.contains(users::Right::kRead)) {
+    throw Error("the right create allows nothing without read; give --rights read,create");
+  }
   if (!holder.lines.empty() && !holder.rights.contains(users::Right::kFeed)) {
     throw Error("--lines limits the right feed; add --rights feed");
   }
@@ -122,8 +128,12 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   const std::string user = options.full_user();
   std::vector<users::Caller> holders = users::named_tokens(session.copy(), now);
   for (const users::Caller& held : users::held_tokens(session.copy(), now)) holders.push_back(held);
+  // A session that this change ends, and that has no right.
+  users::Caller probe{.name = user.empty() ? "token:" + options.name : user, .session = "revoke"};
   for (const users::Caller& holder : holders) {
     if (holder.token != options.name && holder.name != user) continue;
+    if (user.empty()) probe.token = holder.token;
+    if (user.empty()) probe.token_key = holder.token_key;
     users::revoke_token(change, holder);
     ended.push_back("token " + holder.token);
   }
@@ -133,7 +143,16 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
     ended.push_back(user.empty() ? "every session" : "every session of " + user);
   }
   if (ended.empty()) throw Error("there is no token {}; `comove tokens` lists them", options.name);
+  users::date_session(probe, session.copy());
+  probe.until = session.latest() + 1h;
   session.change(change, fmt::format("revoked {}", fmt::join(ended, ", ")));
+  if (const auto nodes = find_unaware_nodes(session.env(), session.cluster(), probe, now);
+      !nodes.empty()) {
+    throw Error(
+        "the log has the end of {}, but {} may not have heard of it, and so may still honour it; "
+        "that lasts until they reach the main log again, or are restarted",
+        fmt::join(ended, ", "), fmt::join(nodes, ", "));
+  }
   if (!user.empty() && !had_tokens) require_known(user, session);
   fmt::print("Revoked {}.\n", fmt::join(ended, ", "));
 }
@@ -146,7 +165,9 @@ void run(const Options& options, const auto& work) {
         "that has users");
   }
   SystemEnv env(cluster.credentials);
-  CatalogSession session(env, cluster, held_prefixes());
+  std::vector<std::string> prefixes = held_prefixes();
+  prefixes.push_back(users::kEndedPrefix);
+  CatalogSession session(env, cluster, std::move(prefixes));
   work(options, session, session.now());
 }
 

@@ -12,6 +12,8 @@ namespace comove::http {
 namespace {
 
 constexpr auto kRead = users::Action::kRead;
+/// The handler asks for what each method needs.
+constexpr auto kAnyRight = users::Action::kAskStatus;
 constexpr auto kNothing = std::nullopt;
 
 constexpr auto kRoutes = std::to_array<RouteEntry>({
@@ -49,8 +51,8 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
     {Route::kInbox, kRead, "/v1/inbox",
      "kind rule book view state from to lasts burst through grouped before limit"},
     {Route::kReport, kRead, "/v1/report", "day from to view format with_csv"},
-    {Route::kDestinations, kRead, "/v1/destinations", ""},
-    {Route::kDestination, kRead, "/v1/destinations/*", ""},
+    {Route::kDestinations, kAnyRight, "/v1/destinations", ""},
+    {Route::kDestination, kAnyRight, "/v1/destinations/*", ""},
 });
 
 void check_parameters(const Target& target, const RouteEntry& entry) {

@@ -134,8 +134,11 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
     std::string_view reason =
         is_lapsed ? "the token is wrong, has been revoked, or has expired" : refusal_of(need);
     if (found.is_held) reason = kHeldToken;
-    registry_.audit(found.caller, users::Event::kRefusal,
-                    fmt::format("{} (from {})", reason, peer));
+    // `tokens revoke` asks so whether we have heard.
+    if (hello.purpose() != wire::Hello::STATUS || !found.is_revoked) {
+      registry_.audit(found.caller, users::Event::kRefusal,
+                      fmt::format("{} (from {})", reason, peer));
+    }
     throw Error("{}", reason);
   }
   if (hello.cluster_id() != cluster_.log_id()) {

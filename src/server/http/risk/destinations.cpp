@@ -60,6 +60,10 @@ void RiskApi::handle_destination(const Request& request, const Call& call, const
 
 Jobs::Step RiskApi::get_destinations(const users::Caller& who, const std::string& key) {
   const bool is_operator = users::may(who, users::Action::kOperate);
+  if (!is_operator && !users::may(who, users::Action::kRead)) {
+    if (users::cannot_tell(who, users::Action::kOperate)) return cut_off();
+    return error_response(Status::forbidden, std::string{refusal_of(users::Action::kRead)});
+  }
   json::object all;
   json::array& shown = all["destinations"].emplace_array();
   for (const auto& [own, entry] : catalog().starting_with(kDestinationPrefix)) {

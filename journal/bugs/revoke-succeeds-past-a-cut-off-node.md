@@ -1,0 +1,13 @@
+# `revoke` reported success while a site still took the token
+
+**Found by** a model that tested release 0.8.0.
+
+**How it showed.** A site that was cut off from the main log went on acknowledging quotes from a revoked token.
+
+**Cause.** The command returned once the main log had the change.
+
+**Fix.** It now shows every gateway and publisher a session without rights that the change has ended, until each refuses it or turns out not to be running. It fails with the names of the others. Nodes of 0.8.0 answer that too. Refusing every named token at a cut-off site was rejected: a site exists to take quotes while it is cut off.
+
+**Tests.** `test_revoke_fails_while_a_node_may_not_have_heard` in `tests/operations/test_shared_past.py`.
+
+**Cost.** Two calls to each of those nodes. With a silent node the command takes up to 6 s, and exits with 1 although the log has the revocation.

@@ -1,0 +1,72 @@
+#include "cli/revocation.hpp"
+
+#include <algorithm>
+#include <cerrno>
+#include <optional>
+#include <system_error>
+#include <utility>
+
+#include "monitoring/survey.hpp"
+#include "users/registry.hpp"
+
+namespace comove::cli {
+namespace {
+
+constexpr Duration kPause = 50ms;
+
+std::vector<NodeReport> show(SystemEnv& env, const Cluster& cluster, const std::string& pass) {
+  std::optional<std::vector<NodeReport>> reports;
+  const Survey survey(
+      env, cluster, users::Registry::kLeaseLength,
+      [&](std::vector<NodeReport> all) {
+        reports = std::move(all);
+        env.stop();
+      },
+      pass);
+  env.run();
+  return std::move(reports).value();
+}
+
+bool refuses(const NodeReport& report) {
+  return report.status.state() == "refused" &&
+         report.status.detail().ends_with(refusal_of(users::Action::kAskStatus));
+}
+
+/// A node that starts takes no named token or session until it has caught up with the log.
+bool is_stopped(const NodeReport& report) {
+  return report.status.state() == "down" &&
+         report.status.detail().ends_with(std::generic_category().message(ECONNREFUSED));
+}
+
+}  // namespace
+
+std::vector<std::string> find_unaware_nodes(SystemEnv& env, const Cluster& cluster,
+                                            const users::Caller& ended, UnixNanos now) {
+  Cluster unaware = cluster;
+  std::erase_if(unaware.nodes, [](const NodeSpec& node) {
+    return node.role != RoleKind::kGateway && node.role != RoleKind::kPublisher;
+  });
+  const users::Keyring keys(cluster);
+  Cluster refusing = unaware;
+  refusing.nodes.clear();
+  for (const Instant end = env.now() + 2 * users::Registry::kLeaseLength;;) {
+    std::vector<NodeSpec> rest;
+    for (const NodeReport& report : show(env, unaware, keys.ticket(ended))) {
+      if (!is_stopped(report)) (refuses(report) ? refusing.nodes : rest).push_back(*report.spec);
+    }
+    unaware.nodes = std::move(rest);
+    if (unaware.nodes.empty() || env.now() > end) break;
+    const Handle pause = env.after(kPause, [&] { env.stop(); });
+    env.run();
+  }
+  std::vector<std::string> names;
+  for (const NodeSpec& node : unaware.nodes) names.push_back(node.name);
+  if (refusing.nodes.empty()) return names;
+  // A refusal says nothing if our token files differ from the node's, so that it takes no ticket.
+  for (const NodeReport& report : show(env, refusing, keys.status_pass(ended, now))) {
+    if (refuses(report)) names.push_back(report.spec->name);
+  }
+  return names;
+}
+
+}  // namespace comove::cli

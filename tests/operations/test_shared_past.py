@@ -1,0 +1,116 @@
+"""How far back a share reaches, and what `tokens revoke` and the least rights allow."""
+
+import pytest
+
+from support.cluster import frozen, wait_for
+from support.planned import PlannedCluster
+from support.small_market import ENERGY, start_feed
+from support.users import ask, create_token, user
+from support.webhook import Webhook
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with PlannedCluster(tmp_path_factory.mktemp("secured")) as running:
+        start_feed(running)
+        yield running
+
+
+@pytest.fixture(scope="module")
+def people(cluster):
+    return user(cluster, "ann"), user(cluster, "bob")
+
+
+def pass_versions(ask_as, count=2):
+    """Returns the newest version, once so many have been sealed."""
+    def newest():
+        return ask_as("GET", "/v1/pnl?limit=0")[1]["to"]
+
+    first = wait_for(newest)
+    return wait_for(lambda: (last := newest()) >= first + count and last)
+
+
+def gains(ask_as, book, query=""):
+    return ask_as("GET", f"/v1/pnl?book={book}@user:ann{query}")[1]["books"]
+
+
+def test_a_book_counts_from_its_share_while_results_are_behind(cluster, people):
+    ann, bob = people
+    ann("PUT", "/v1/books/late", {"positions": {"XOM": 1000, "JPM": 5e6}})
+    pass_versions(ann)
+    with frozen(cluster.nodes("correlator")):
+        pass_versions(ann, 3)
+        ann("PATCH", "/v1/books/late", {"positions": {"JPM": 0}})
+        shared = ann("PATCH", "/v1/books/late", {"shares": ["user:bob"]})[1]
+        pass_versions(ann)
+        (book,) = gains(bob, "late", f"&from={shared['first_version'] - 100}")
+    assert book["from"] == shared["first_version"] - 1
+    assert "JPM" not in str(book["names"])
+
+
+def test_an_empty_range_shows_nothing_from_before_the_share(people):
+    ann, bob = people
+    ann("PUT", "/v1/books/empty", {"positions": {"XOM": 777777}})
+    pass_versions(ann)
+    shared = ann("PUT", "/v1/books/empty", {"positions": {"JPM": 1000}, "shares": ["user:bob"]})[1]
+    pass_versions(ann, 3)
+    start = shared["first_version"] - 1
+    assert [it["gross"] for it in gains(bob, "empty", f"&from={start}&to={start}")] == [1000]
+
+
+def test_the_right_to_manage_keeps_the_date_of_a_share(people):
+    ann, bob = people
+    ann("PUT", "/v1/books/lent", {"positions": {"XOM": 1e9}})
+    ann("PATCH", "/v1/books/lent", {"shares": ["user:bob"]})
+    last = pass_versions(ann, 3)
+    query = f"&from={last - 100}&to={last}"
+    before = gains(bob, "lent", query)
+    ann("PATCH", "/v1/books/lent", {"shares": ["manage:user:bob"]})
+    assert before and gains(bob, "lent", query) == before
+
+
+def test_a_view_counts_from_its_share_and_not_from_its_list(people):
+    ann, bob = people
+
+    def results(ask_as, last):
+        path = f"/v1/results?view=oil@user:ann&from={last - 30}&to={last}"
+        return [it["version"] for it in ask_as("GET", path)[1]["results"]]
+
+    ann("PUT", "/v1/views/oil", {"symbols": ENERGY})
+    private = pass_versions(ann, 3)
+    wait_for(lambda: results(ann, private))
+    ann("PUT", "/v1/views/oil", {"symbols": ENERGY, "shares": ["user:bob"]})
+    shared = pass_versions(ann, 3)
+    seen = wait_for(lambda: results(bob, shared))
+    assert min(seen) > private
+    ann("PUT", "/v1/views/oil", {"symbols": ENERGY, "shares": ["manage:user:bob", "user:cy"]})
+    assert min(results(bob, shared)) == min(seen)
+
+
+def test_each_right_allows_what_its_table_says(cluster):
+    operator = create_token(cluster, "operator", "--rights", "operate")
+    feeder = create_token(cluster, "feeder", "--rights", "feed")
+
+    def status(method, path, token, body=None):
+        return wait_for(lambda: (got := ask(cluster, method, path, token, body=body).status) != 503
+                        and got)
+
+    with Webhook() as hook:
+        body = {"kind": "alertmanager", "url": hook.url}
+        assert status("PUT", "/v1/destinations/pager", operator, body) == 201
+        assert status("PUT", "/v1/destinations/pager", feeder, body) == 403
+    for path in "/v1/destinations", "/v1/destinations/pager":
+        assert [status("GET", path, it) for it in (operator, feeder, None)] == [200, 403, 401]
+    refused = cluster.run("tokens", "create", "maker", "--rights", "create", check=False)
+    assert refused.returncode and "read" in refused.stderr
+
+
+def test_revoke_fails_while_a_node_may_not_have_heard(cluster):
+    for name in "first", "second":
+        create_token(cluster, name, "--user", "dan", "--rights", "read,feed")
+    assert "Revoked" in cluster.run("tokens", "revoke", "first").stdout
+    deaf = cluster.nodes("publisher")[-1]
+    with frozen([deaf]):
+        done = cluster.run("tokens", "revoke", "--user", "dan", check=False)
+    assert done.returncode and deaf["name"] in done.stderr and "Revoked" not in done.stdout
+    assert "second" not in cluster.run("tokens").stdout
