@@ -17,7 +17,7 @@ threw from a timer. A void change was logged whole, and repeated at once. A mode
 is now 1,440 MiB, and a frame's 1,500. The build checks the sum. Shrinking the rooms would have lowered stated limits. The ledger counts the catalog before it makes a checkpoint,
 so a log that format 7 has let grow beyond all that runs without one until it shrinks.
 
-**Room for a fold.** A book's entry grows as trades are folded into it. It is now charged from the start for the most that this can add, 1,436 bytes, and keeps at most 640 bytes of changes.
+**Room for a fold.** A book's entry grows as trades are folded into it. It is now charged from the start for the most that this can add, about 1.4 KB, and keeps at most 640 bytes of changes.
 Exempting folds was simpler, and would have left the room unbounded. A change's attachments may take 16 MiB, so a book that 0.8.0 has overfilled can be folded and put again.
 A fold can still fail in format 7, or if a book's positions are lost and the room is full. It is then tried alone, ever more rarely, and other books go on.
 

@@ -65,12 +65,14 @@ void CatalogSession::change(wire::CatalogChange change, const std::string& what)
     throw Error("that was changed meanwhile; run this again");
 }
 
+void CatalogSession::audit_in(wire::CatalogChange& change, const std::string& what) {
+  if (!cluster_.credentials.secured()) return;
+  const users::Caller who{.name = std::string(users::kNodeFile)};
+  users::attach_audit(env_, change, {clock_.likeliest(), kName, who, users::Event::kChange, what});
+}
+
 bool CatalogSession::try_change(wire::CatalogChange change, const std::string& what) {
-  if (cluster_.credentials.secured()) {
-    const users::Caller who{.name = std::string(users::kNodeFile)};
-    users::attach_audit(env_, change,
-                        {clock_.likeliest(), kName, who, users::Event::kChange, what});
-  }
+  audit_in(change, what);
   auto verdict = wire::CatalogOutcome::UNKNOWN;
   const Handle changing = catalog_.change(change, [&](const wire::CatalogOutcome& outcome) {
     verdict = outcome.verdict();

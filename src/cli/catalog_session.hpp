@@ -30,7 +30,9 @@ class CatalogSession {
 
   /// Makes the change, together with the line `what` of the audit trail.
   void change(wire::CatalogChange change, const std::string& what);
-  /// The same, but it returns false if a condition did not hold.
+  /// Adds a further line to a change.
+  void audit_in(wire::CatalogChange& change, const std::string& what);
+  /// As change(), but it returns false if a condition did not hold.
   bool try_change(wire::CatalogChange change, const std::string& what);
 
   std::vector<std::string> read_trail() { return read_audit_trail(env_, cluster_); }

@@ -32,6 +32,33 @@ std::string describe(const users::HeldPart& held) {
   return fmt::format("the shares of {} {}, with {}", noun, held.id, fmt::join(held.shares, ", "));
 }
 
+/// Many in each change. They are read from the session's copy as their turn comes, since trades
+/// rewrite a book's entry meanwhile.
+void give_back(const std::vector<users::HeldPart>& parts, CatalogSession& session) {
+  constexpr std::size_t kChangeBytes = 64 << 10;
+  constexpr int kMostConflicts = 20;
+  int conflicts = 0;
+  for (auto first = parts.begin(); first != parts.end();) {
+    wire::CatalogChange change;
+    std::vector<std::string> done;
+    auto next = first;
+    for (; next != parts.end() && change.ByteSizeLong() < kChangeBytes; ++next) {
+      // Its owner may have stated its shares anew, or dropped it.
+      if (session.copy().held_of(prefix_of(next->kind) + next->id) == nullptr) continue;
+      if (!done.empty()) session.audit_in(change, "reinstated " + done.back());
+      users::reinstate(change, *next, session.copy());
+      done.push_back(describe(*next));
+    }
+    if (!done.empty() && !session.try_change(std::move(change), "reinstated " + done.back())) {
+      if (++conflicts == kMostConflicts) throw Error("that was changed meanwhile; run this again");
+      continue;
+    }
+    for (const std::string& each : done) fmt::print("Reinstated {}.\n", each);
+    first = next;
+    conflicts = 0;
+  }
+}
+
 }  // namespace
 
 std::vector<std::string> held_prefixes() {
@@ -69,15 +96,14 @@ void reinstate(const Reinstatement& wanted, CatalogSession& session, UnixNanos n
                              &users::HeldPart::id, works),
                       std::back_inserter(parts));
   }
-  const auto give_back = [&](const auto& held) {
-    wire::CatalogChange change;
-    users::reinstate(change, held, catalog);
-    session.change(change, "reinstated " + describe(held));
-    fmt::print("Reinstated {}.\n", describe(held));
-  };
   // A reader that waits for its token would give up on a view that is still held.
-  std::ranges::for_each(parts, give_back);
-  std::ranges::for_each(tokens, give_back);
+  give_back(parts, session);
+  for (const users::Caller& token : tokens) {
+    wire::CatalogChange change;
+    users::reinstate(change, token, catalog);
+    session.change(change, "reinstated " + describe(token));
+    fmt::print("Reinstated {}.\n", describe(token));
+  }
   if (wanted.all && tokens.empty() && parts.empty()) fmt::print("Nothing is held.\n");
 }
 

@@ -14,15 +14,13 @@ std::string replaced_key(std::string_view key) {
 std::size_t room_to_grow(const std::string& value) {
   // Each earlier revision stands for a bit of the entry's number, which no book takes past 2^32.
   constexpr std::size_t kEarlierBytes = 33 * std::size_t{22};
-  constexpr std::size_t kNumbersBytes = 70;
+  constexpr std::size_t kNumbersBytes = 76;
+  // Its heading, and the version after which it began.
+  constexpr std::size_t kBytesBesideAShare = 7;
   wire::Book book;
-  wire::Book lasting;
   book.ParseFromString(value);
-  lasting.mutable_owner()->swap(*book.mutable_owner());
-  lasting.mutable_shares()->Swap(book.mutable_shares());
-  lasting.mutable_shared_after()->Swap(book.mutable_shared_after());
-  const std::size_t most =
-      lasting.ByteSizeLong() + kMostChangedBytes + kEarlierBytes + kNumbersBytes;
+  std::size_t most = kMostChangedBytes + kEarlierBytes + kNumbersBytes + book.owner().size();
+  for (const std::string& share : book.shares()) most += share.size() + kBytesBesideAShare;
   return most - std::min(most, value.size());
 }
 

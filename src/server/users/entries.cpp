@@ -157,7 +157,9 @@ void revoke_token(wire::CatalogChange& change, const Caller& holder) {
 void end_session(wire::CatalogChange& change, const Caller& caller, const Catalog& catalog,
                  UnixNanos now) {
   const auto earlier = catalog.starting_with(ended_key(caller.name, ""));
-  if (std::cmp_greater_equal(std::ranges::distance(earlier), kMaxSignOuts)) {
+  // An operator must always have room to end a user's sessions.
+  if (std::cmp_greater_equal(std::ranges::distance(earlier), kMaxSignOuts) ||
+      catalog.charged_to(Room::kSignOuts) > budget_of(Room::kSignOuts) / 2) {
     return end_sessions(change, caller.name, now);
   }
   add_ending(change, ended_key(caller.name, caller.session), now);

@@ -81,10 +81,18 @@ bool is_full(const wire::CatalogChange& change) {
   return change.writes_size() >= kMaxWrites || change.ByteSizeLong() > Catalog::kMaxChangeBytes / 4;
 }
 
-/// Returns whether the change had room for all that is left of this kind.
-bool add_kind(wire::CatalogChange& change, const Catalog& catalog, const KeyRules& rules) {
-  for (const auto& [key, entry] : catalog.starting_with(rules.prefix)) {
-    if (is_full(change)) return false;
+/// Takes the entries of this kind from the key `next` on. Returns whether the change had room for
+/// all of them, and otherwise sets `next`.
+bool add_kind(wire::CatalogChange& change, const Catalog& catalog, const KeyRules& rules,
+              std::string& next) {
+  const auto all = catalog.starting_with(rules.prefix);
+  const auto first =
+      next.starts_with(rules.prefix) ? catalog.starting_with(next).begin() : all.begin();
+  for (const auto& [key, entry] : std::ranges::subrange(first, all.end())) {
+    if (is_full(change)) {
+      next = key;
+      return false;
+    }
     if (rules.on_restore == OnRestore::kDrop) {
       remove(change, key);
     } else if (rules.kind == KeyKind::kToken) {
@@ -118,16 +126,23 @@ bool awaits_hold(const Catalog& catalog, const wire::Lineage& log) {
 
 bool add_hold(wire::CatalogChange& change, const Catalog& catalog, const wire::Lineage& log,
               UnixNanos now, Spared spared) {
+  // Until the end, the entry says where this restore goes on.
+  const std::string mark = wire::format_identity(log.identity()) + ' ';
+  const wire::CatalogEntry* last = catalog.find(Catalog::kRestoredKey);
+  std::string next =
+      last != nullptr && last->value().starts_with(mark) ? last->value().substr(mark.size()) : "";
+  const KeyRules* begun = rules_of(next);
   const bool is_last = std::ranges::all_of(key_rules(), [&](KeyRules rules) {
+    if (begun != nullptr && rules.kind < begun->kind) return true;
     // Reinstating all in a drill must not page anybody.
     const bool pages =
         rules.kind == KeyKind::kDestination || rules.kind == KeyKind::kHeldDestination;
     if (pages && log.restore().is_drill()) rules.on_restore = OnRestore::kDrop;
-    return leaves_alone(rules, spared) || add_kind(change, catalog, rules);
+    return leaves_alone(rules, spared) || add_kind(change, catalog, rules, next);
   });
   if (is_last && !spared.access) end_sessions(change, "", now);
   write(change, std::string(Catalog::kRestoredKey),
-        is_last ? wire::format_identity(log.identity()) : "");
+        is_last ? wire::format_identity(log.identity()) : mark + next);
   return is_last;
 }
 

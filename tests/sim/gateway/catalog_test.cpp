@@ -294,6 +294,56 @@ TEST(Catalog, AChangeIsMadeOnceThoughItsOutcomeWasLostWithTheLinks) {
   EXPECT_EQ(client.copy().revision(), before + 1);
 }
 
+class FullRooms : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(FullRooms, StayWithinTheirBudgetsThroughFailoversRestartsAndARestore) {
+  constexpr std::size_t kWeight = 2048;
+  Rig rig(GetParam(), [](Cluster& cluster) { cluster.catalog_weight = kWeight; });
+  sim::World& world = rig.world;
+  auto& client = rig.start<CatalogClient>("a", world.machine("a"), rig.cluster, "a",
+                                          std::vector<std::string>{""}, CatalogClient::OnChange{});
+  std::set<std::string> made;
+  std::set<std::string> refused;
+  const auto add = [&](KeyKind kind) {
+    const std::string key = prefix_of(kind) + std::to_string(world.random().below(1ULL << 60));
+    std::optional<Outcome> outcome;
+    const Handle trying =
+        client.change(write(key, std::string(2000, 'x')), [&](const auto& it) { outcome = it; });
+    world.run_until([&] { return outcome.has_value(); }, 10s);
+    if (outcome.value().verdict() == Outcome::MADE) made.insert(key);
+    if (outcome.value().verdict() == Outcome::FULL) refused.insert(key);
+    return outcome.value().verdict();
+  };
+  using enum KeyKind;
+  const std::array kinds{kBook,      kRule,   kTrades, kTradeStream, kFence,  kRuleState,
+                         kRuleShard, kAlerts, kOutage, kInbox,       kSignIn, kChecker};
+  for (const KeyKind kind : kinds) {
+    const std::size_t before = made.size();
+    for (int tries = 0; add(kind) != Outcome::FULL; ++tries) {
+      ASSERT_LT(tries, 100);
+      if (!world.random().chance(0.03) || rig.leader().empty()) continue;
+      sim::Machine& leader = world.machine(rig.leader());
+      leader.lose_power();
+      leader.reboot();
+    }
+    EXPECT_GT(made.size(), before) << prefix_of(kind);
+  }
+  for (const auto& [name, gateway] : rig.gateways) world.machine(name).lose_power();
+  rig.restore();
+  world.run_for(5s);
+  for (const KeyKind kind : kinds) {
+    EXPECT_EQ(add(kind), Outcome::FULL) << prefix_of(kind);
+    const Room room = rules_of(prefix_of(kind))->room;
+    if (room != Room::kCluster) {
+      EXPECT_LE(client.copy().charged_to(room), budget_of(room) / kWeight);
+    }
+  }
+  for (const std::string& key : made) EXPECT_NE(client.copy().find(key), nullptr) << key;
+  for (const std::string& key : refused) EXPECT_EQ(client.copy().find(key), nullptr) << key;
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, FullRooms, sim::seeds(3));
+
 class LargeCopies : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(LargeCopies, ComeInPiecesAndLackNoChangeThatIsMadeMeanwhile) {

@@ -87,6 +87,22 @@ TEST(Tickets, OnlyThisClustersNodesCanMakeOne) {
   EXPECT_EQ(verdict(""), Verdict::kUnknown);
 }
 
+TEST(Tickets, ManyUsersSignOutsLeaveRoomToRevoke) {
+  Catalog catalog;
+  for (std::size_t i = 0; i < 20 * kMaxSignOuts; ++i) {
+    Caller user = trader(fmt::format("{:080}", i % 2000), "energy");
+    user.session = fmt::format("{:080}", i);
+    wire::CatalogChange change;
+    change.set_seen(catalog.revision());
+    end_session(change, user, catalog, {});
+    catalog.apply(change, {});
+    ASSERT_TRUE(has_ended(user, catalog));
+  }
+  wire::CatalogChange revocation;
+  end_sessions(revocation, "user:ann", {});
+  EXPECT_TRUE(catalog.has_room_for(revocation));
+}
+
 TEST(Tickets, EndlessSignOutsEndAllOfThatUsersSessionsAndTakeNoMoreRoom) {
   Catalog catalog;
   Caller ann = trader("ann", "energy");

@@ -213,7 +213,8 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
 
 void RiskApi::gather(const Asker& asker, Version version,
                      const std::function<bool(const risk::BookHead&)>& filter,
-                     const std::function<Step(std::vector<RevisionPtr>, json::array)>& then) {
+                     const std::function<Step(std::vector<RevisionPtr>, json::array)>& then,
+                     const std::function<void(const RevisionPtr&)>& each) {
   struct Gathering {
     std::vector<risk::HeadPtr> heads;
     std::vector<RevisionPtr> found;
@@ -235,6 +236,7 @@ void RiskApi::gather(const Asker& asker, Version version,
                         [&all = heads](std::size_t at) { return all[at]->entry.attached_in(); });
     }
     if (heads.empty()) return then({}, {});
+    if (service_.market().is_filling()) return Jobs::Wait{};
     std::vector<std::size_t> coming;
     std::size_t work = 0;
     const std::size_t slice = service_.is_checking() ? kPositionsBesideRules : kPositionsInASlice;
@@ -242,12 +244,11 @@ void RiskApi::gather(const Asker& asker, Version version,
       const auto [revision, is_coming] = books.shown_to(who, heads[open.back()], version);
       if (is_coming) coming.push_back(open.back());
       found[open.back()] = revision;
+      if (revision && each) each(revision);
       work += revision ? revision->positions.size() : kComingWeight;
     }
     open.insert(open.end(), coming.rbegin(), coming.rend());
-    if (!open.empty() || service_.market().is_filling()) {
-      return Jobs::Wait{.is_pause = work >= slice};
-    }
+    if (!open.empty()) return Jobs::Wait{.is_pause = work >= slice};
     json::array unread;
     for (std::size_t at = 0; at < heads.size(); ++at) {
       // It may have been unshared while others were being read.
@@ -266,16 +267,20 @@ void RiskApi::gather(const Asker& asker, Version version,
 void RiskApi::list_books(const Target& target, const Asker& asker) {
   const users::Caller& who = asker.who;
   const bool only_own = target.choice("mine", "false", "true");
+  const auto texts = std::make_shared<absl::flat_hash_map<const risk::Revision*, std::string>>();
   gather(
       asker, Version::max(),
       [=](const risk::BookHead& head) { return !only_own || head.book.owner() == who.name; },
-      [=, this](const std::vector<RevisionPtr>& books, json::array unread) {
-        json::object fields;
-        fields["books"] = screen::array_of(books, [&](const RevisionPtr& book) {
-          return describe(who, *book->head, book->positions, book->head->thing());
-        });
-        fields["lost"] = std::move(unread);
-        return json_response(screen::compact(fields));
+      [=](const std::vector<RevisionPtr>& books, json::array unread) {
+        std::vector<std::string_view> own;
+        own.reserve(books.size());
+        for (const RevisionPtr& book : books) own.emplace_back(texts->at(book.get()));
+        return json_response(fmt::format(R"({{"books":[{}],"lost":{}}})", fmt::join(own, ","),
+                                         screen::compact(std::move(unread))));
+      },
+      [=, this](const RevisionPtr& book) {
+        (*texts)[book.get()] =
+            screen::compact(describe(who, *book->head, book->positions, book->head->thing()));
       });
 }
 

@@ -65,10 +65,12 @@ class RiskApi {
   boost::json::object describe(const users::Caller& who, const risk::BookHead& head,
                                const risk::Positions& positions, const users::Thing& thing);
   /// Calls `then` with the revisions that applied at `version`, of the books that existed then and
-  /// pass `filter`, and with a list of those whose positions the log no longer has.
+  /// pass `filter`, and with a list of those whose positions the log no longer has. `each` gets
+  /// them first, a few at a time, with other work in between.
   void gather(const Asker& asker, Version version,
               const std::function<bool(const risk::BookHead&)>& filter,
-              const std::function<Step(std::vector<risk::RevisionPtr>, boost::json::array)>& then);
+              const std::function<Step(std::vector<risk::RevisionPtr>, boost::json::array)>& then,
+              const std::function<void(const risk::RevisionPtr&)>& each = {});
 
   void handle_trades(const Request& request, const Asker& asker);
   Step trade(const Call& call, const risk::TradesBody& body);

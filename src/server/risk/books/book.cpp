@@ -296,8 +296,6 @@ wire::CatalogChange fold(const BookHead& head, Trades trades, const Revision* af
     attach(head.id(), values_of(after->positions), book, entry);
   }
   entry.set_value(book.SerializeAsString());
-  invariant(after == nullptr || Catalog::charge_of(entry) <= Catalog::charge_of(head.entry),
-            "a fold takes only the room that its book has");
   *change.add_writes() = std::move(entry);
   return change;
 }
