@@ -27,6 +27,8 @@ class RestingJudges : public Seeded {
 
   /// By judge: how many versions of the first view it proposes in that time.
   std::map<std::string, std::size_t> proposals_in(Duration time) {
+    // A version's proposal is repeated for a while, so the count starts well after a close.
+    scenario.world.run_for(1s + 900ms - scenario.world.elapsed() % 1s);
     std::set<std::pair<std::string, std::int64_t>> seen;
     scenario.world.network().inspector = [&](const std::string& from, auto&,
                                              wire::Message& message) {

@@ -34,12 +34,12 @@ class SiteHolds : public testing::TestWithParam<std::uint64_t> {
     sites.world.after(kPeriod, [=, this, &producer] { catch_up(producer, next, speed); });
   }
 
-  void open_a_slow_history_line() {
-    sites.run_to_next_close(-draw(50ms, 900ms));
+  void open_a_slow_history_line(Duration before_a_close, Duration silence) {
+    sites.run_to_next_close(-before_a_close);
     const UnixNanos opened_at = sites.world.true_time();
     SiteProducer& resumed =
         sites.run({.options = {.line = "east-resumed", .history = true}, .stays_past = true});
-    sites.world.run_for(draw(3500ms, 4500ms));
+    sites.world.run_for(silence);
     resumed.send(opened_at, "resumed");
     resumed.send(sites.world.true_time() - 1ms, "resumed");
     resumed.send(sites.world.true_time(), "resumed");
@@ -101,7 +101,8 @@ class SiteHolds : public testing::TestWithParam<std::uint64_t> {
 };
 
 TEST_P(SiteHolds, AHistoryLineThatIsSlowToStartCostsNoOtherItsQuotes) {
-  open_a_slow_history_line();
+  const Duration before_a_close = draw(50ms, 900ms);
+  open_a_slow_history_line(before_a_close, draw(3500ms, 4500ms));
   EXPECT_THAT(without_east(), IsEmpty());
   expect_same_as_file(sites);
 }
@@ -114,7 +115,8 @@ TEST_P(SabotagedHolds, TheCheckSeesASiteThatDoesNotSaySo) {
     if (message.site().has_pulse()) message.mutable_site()->mutable_pulse()->clear_holds();
     return true;
   };
-  open_a_slow_history_line();
+  // The longest hold that the test above can draw. A short one does no harm even so.
+  open_a_slow_history_line(50ms, 4500ms);
   EXPECT_THAT(without_east(), Not(IsEmpty()));
 }
 
