@@ -52,6 +52,10 @@ class QuoteStream::Reader {
     return quotes_;
   }
 
+  void keep_to(std::optional<JsonShape> earlier) { earlier_shape_ = std::move(earlier); }
+  void watch_parts(OnPart on_part) { on_part_ = std::move(on_part); }
+  std::optional<JsonShape> json_shape() const { return json_ ? json_->shape() : std::nullopt; }
+
   void check() const {
     if (fault_) std::rethrow_exception(fault_);
   }
@@ -77,7 +81,7 @@ class QuoteStream::Reader {
   std::exception_ptr append(std::string_view bytes, bool is_end) try {
     (json_ ? messages_ : text_) += bytes;
     if (!json_ && !layout_ && is_json_lines(text_)) {
-      json_.emplace(name_, options_, census_.report());
+      json_.emplace(name_, options_, census_.report(), earlier_shape_);
       messages_ = std::exchange(text_, {});
     }
     if (!json_) return {};
@@ -243,6 +247,12 @@ class QuoteStream::Reader {
         parse_next(before_line(rows, batch.opening_line + 1)).times.passes.any()) {
       throw Error("{}: starts in an hour that comes twice, {}", name_, kUnclearHour);
     }
+    if (on_part_ && layout_->has_parts()) {
+      for (const Quote& row : batch.quotes) {
+        const Batch::Listing& listing = batch.listings[index(row.symbol)];
+        on_part_(listing.symbol(), listing.key, row);
+      }
+    }
     census_.take(*layout_, batch);
     census_.check_sides();
     const std::uint64_t line = std::exchange(lines_, lines_ + batch.lines) + 1;
@@ -264,6 +274,8 @@ class QuoteStream::Reader {
   ReadOptions options_;
   ReadOptions given_;
   RowCheck check_row_;
+  OnPart on_part_;
+  std::optional<JsonShape> earlier_shape_;
   Census census_;
   std::optional<Layout> layout_;
   std::optional<Opening> opening_;
@@ -290,6 +302,11 @@ QuoteStream::QuoteStream(std::string name, ReadOptions options, RowCheck check_r
 
 QuoteStream::~QuoteStream() = default;
 
+void QuoteStream::keep_to(std::optional<JsonShape> earlier) {
+  reader_->keep_to(std::move(earlier));
+}
+void QuoteStream::watch_parts(OnPart on_part) { reader_->watch_parts(std::move(on_part)); }
+std::optional<JsonShape> QuoteStream::json_shape() const { return reader_->json_shape(); }
 std::span<const Quote> QuoteStream::add(std::string_view bytes) {
   return reader_->add(bytes, false, false);
 }

@@ -3,11 +3,13 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
 
 #include "base/quote_source.hpp"
+#include "files/json/json_shape.hpp"
 #include "files/read_options.hpp"
 #include "files/read_report.hpp"
 
@@ -28,11 +30,22 @@ class QuoteStream {
   using RowCheck =
       std::function<void(std::string_view row, std::uint64_t line, std::size_t quotes)>;
 
+  /// Sees each row that is joined with others, whose sides may be kUnchanged. `listing` stands for
+  /// its symbol and venue.
+  using OnPart =
+      std::function<void(std::string_view symbol, std::string_view listing, const Quote& row)>;
+
   /// `name` is for messages, and for a symbol or a date that the rows lack.
   QuoteStream(std::string name, ReadOptions options, RowCheck check_row = {});
   QuoteStream(const QuoteStream&) = delete;
   QuoteStream& operator=(const QuoteStream&) = delete;
   ~QuoteStream();
+
+  /// Call these two before add(). With the first, JSON is read as an earlier stream has read it.
+  void keep_to(std::optional<JsonShape> earlier);
+  void watch_parts(OnPart on_part);
+  /// Nothing for CSV, or before the first quote.
+  std::optional<JsonShape> json_shape() const;
 
   /// Takes the next bytes, cut anywhere, and returns the quotes of the rows that they complete.
   /// Those are valid until the next call. Throws Error with the line, the cause and the remedy. If

@@ -21,6 +21,8 @@ class JsonBody {
  public:
   /// The whole message.
   JsonBody() = default;
+  /// From another's path().
+  explicit JsonBody(std::string_view numbered);
 
   /// From a record whose paths number every item. Nothing if it has no price, or has prices in two
   /// places.
@@ -32,6 +34,9 @@ class JsonBody {
   /// The path that means the same field in every item: `data.p` for `data.0.p`.
   std::string in_each_item(std::string_view path) const;
 
+  /// Such as `data.0.` for each item of a list.
+  const std::string& path() const { return numbered_; }
+
   /// What the paths of the body's own fields start with.
   const std::string& stem() const { return stem_; }
 
@@ -39,8 +44,6 @@ class JsonBody {
   std::size_t shared_with(std::string_view path) const;
 
  private:
-  explicit JsonBody(std::string_view numbered);
-
   std::string numbered_;
   std::string stem_;
   JsonFields::Lists lists_;

@@ -45,14 +45,19 @@ std::string_view text_of(JsonFields::Record record, const std::string& path) {
 
 }  // namespace
 
-JsonColumns::JsonColumns(JsonFields::Record first, JsonBody body, ReadOptions options)
+JsonColumns::JsonColumns(JsonFields::Record first, JsonBody body, ReadOptions options,
+                         const std::optional<JsonShape>& earlier)
     : body_(std::move(body)), options_(std::move(options)) {
   const std::string& stem = body_.stem();
   const std::string_view kind = text_of(first, stem + "T");
   is_databento_ = !text_of(first, "hd.ts_event").empty();
   is_alpaca_ =
       kind.size() == 1 && absl::ascii_islower(kind[0]) && !text_of(first, stem + "S").empty();
-  if (options_.header.empty()) {
+  const bool keeps_shape = earlier && options_.header.empty() && options_.shape != Shape::kWide &&
+                           JsonBody{earlier->body}.stem() == stem;
+  if (keeps_shape) {
+    add_columns_like(*earlier, first);
+  } else if (options_.header.empty()) {
     for (const JsonFields::Field* field : first) add_column(field->path);
   } else {
     for (const std::string& path : Row{absl::StrSplit(options_.header, ',')}) {
@@ -81,6 +86,47 @@ JsonColumns::JsonColumns(JsonFields::Record first, JsonBody body, ReadOptions op
   }
   lack_ = find_lack(first);
   if (lack_ == Lack::kNothing && options_.shape != Shape::kWide) find_parts();
+  if (lack_ != Lack::kNothing || !keeps_shape) return;
+  if (std::string row; !write(first, row) || !has_price()) lack_ = Lack::kShape;
+}
+
+/// Only among such fields is there a choice.
+bool JsonColumns::has_usual_name(const std::string& path) const {
+  const std::string key = heading_key(heading_of(path));
+  return key == "p" || is_among(key, {kTime, kDate, kSymbol, kSuffix, kBid, kAsk, kAdjusted, kPrice,
+                                      kSplit, kVenue, kSideVenue});
+}
+
+bool JsonColumns::is_named_by_flag(const std::string& path) const {
+  return std::ranges::any_of(kColumnFlags, [&](const auto flag) {
+    const std::string& name = options_.*flag;
+    return !name.empty() &&
+           (body_.in_each_item(name) == path || heading_key(name) == heading_key(heading_of(path)));
+  });
+}
+
+void JsonColumns::add_columns_like(const JsonShape& earlier, JsonFields::Record first) {
+  for (const JsonFields::Field* field : first) {
+    if (std::ranges::count(earlier.fields, field->path) != 0 || !has_usual_name(field->path) ||
+        is_named_by_flag(field->path)) {
+      add_column(field->path);
+    }
+  }
+  for (const std::string& path : earlier.fields) add_column(path);
+}
+
+/// Whether the last record that was written has one.
+bool JsonColumns::has_price() const {
+  const auto is_filled = [this](std::size_t column) { return !cells_[column].empty(); };
+  return parts_.empty() || std::ranges::any_of(parts_.front().columns, is_filled);
+}
+
+JsonShape JsonColumns::shape() const {
+  JsonShape shape{body_.path()};
+  for (const std::string& path : paths_) {
+    if (has_usual_name(path)) shape.fields.push_back(path);
+  }
+  return shape;
 }
 
 /// Beside bids and asks, a message with one price is of another kind, such as a trade.
@@ -97,6 +143,7 @@ void JsonColumns::find_parts() {
   if (options_.price_column.empty()) {
     add("price", Wanted{{options_.bid_column, kBid}, {options_.ask_column, kAsk}});
   }
+  has_sides_ = !parts_.empty();
   if (parts_.empty()) add("price", Wanted{{options_.price_column, kPrice}});
   if (parts_.empty()) return;
   add("symbol", Wanted{{options_.symbol_column, kSymbol}});
@@ -215,13 +262,22 @@ bool JsonColumns::write(JsonFields::Record record, std::string& rows) {
     ++place;
   }
   require_no_part_elsewhere(record);
-  if (std::ranges::all_of(cells_, &std::string_view::empty)) return false;
+  if (std::ranges::all_of(cells_, &std::string_view::empty) || is_trade(record)) return false;
   for (const std::string_view cell : cells_) {
     append_cell(rows, cell);
     rows += ',';
   }
   rows.back() = '\n';
   return true;
+}
+
+/// As a row with no sides, it would withdraw its venue's quote.
+bool JsonColumns::is_trade(JsonFields::Record record) const {
+  const auto is_price = [](const JsonFields::Field* field) {
+    const std::string_view name = last_name_of(field->path);
+    return !field->text.empty() && (name == "p" || is_among(heading_key(name), {kPrice}));
+  };
+  return has_sides_ && !has_price() && std::ranges::any_of(record, is_price);
 }
 
 std::size_t JsonColumns::column_of(const std::string& path) {

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "files/json/json_body.hpp"
+#include "files/json/json_shape.hpp"
 #include "files/read/headings.hpp"
 
 namespace comove {
@@ -22,18 +23,22 @@ class LacksColumn : public Error {
 /// The columns that the fields of JSON messages go into, headed as in a CSV file of the same.
 class JsonColumns {
  public:
-  enum class Lack { kNothing, kPrice, kSide, kTime, kSymbol };
+  /// kShape: it has no price where the JsonShape has one.
+  enum class Lack { kNothing, kPrice, kSide, kTime, kSymbol, kShape };
 
-  /// They are those of ReadOptions::header, or else of this first record.
-  JsonColumns(JsonFields::Record first, JsonBody body, ReadOptions options);
+  /// They are those of ReadOptions::header, or else of this first record. With `earlier`, that
+  /// stands in for an earlier first one, and is refused where write() would have refused it.
+  JsonColumns(JsonFields::Record first, JsonBody body, ReadOptions options,
+              const std::optional<JsonShape>& earlier);
 
   /// What keeps that record from being a quote.
   Lack lack() const { return lack_; }
   const JsonBody& body() const { return body_; }
+  JsonShape shape() const;
 
-  /// Appends a row of CSV, unless the record has nothing for any column. Throws LacksColumn for a
-  /// field that would have been read, had the first record had it, and for a quote that has one of
-  /// its parts in another place than the first had.
+  /// Appends a row of CSV, unless the record has nothing for any column, or is a trade among
+  /// quotes. Throws LacksColumn for a field that would have been read, had the first record had it,
+  /// and for a quote that has one of its parts in another place than the first had.
   bool write(JsonFields::Record record, std::string& rows);
 
   /// Changes the options, so that they are for the rows.
@@ -52,7 +57,12 @@ class JsonColumns {
   };
 
   std::string heading_of(const std::string& path) const;
+  bool has_usual_name(const std::string& path) const;
+  bool is_named_by_flag(const std::string& path) const;
+  void add_columns_like(const JsonShape& earlier, JsonFields::Record first);
   void add_column(const std::string& path);
+  bool has_price() const;
+  bool is_trade(JsonFields::Record record) const;
   void hide_outer(Keys keys);
   std::optional<std::size_t> find(const std::string& flag, Keys usual) const;
   Lack find_lack(JsonFields::Record first);
@@ -74,6 +84,7 @@ class JsonColumns {
   std::optional<std::size_t> absent_side_;
   /// The price comes first.
   std::vector<Part> parts_;
+  bool has_sides_ = false;
   bool is_databento_ = false;
   bool is_alpaca_ = false;
   Lack lack_ = Lack::kNothing;

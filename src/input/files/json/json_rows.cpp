@@ -55,8 +55,12 @@ bool is_json_lines(std::string_view start) {
 
 class JsonRows::Converter {
  public:
-  Converter(std::string name, ReadOptions options, ReadReport& report)
-      : name_(std::move(name)), options_(std::move(options)), report_(report) {
+  Converter(std::string name, ReadOptions options, ReadReport& report,
+            std::optional<JsonShape> earlier)
+      : name_(std::move(name)),
+        options_(std::move(options)),
+        report_(report),
+        earlier_(std::move(earlier)) {
     // No message has what a folder stands for, so those flags wait for the rows.
     for (const Partition& folder : partitions_of(name_)) {
       if (folder.is_headed(options_.symbol_column)) {
@@ -132,6 +136,10 @@ class JsonRows::Converter {
 
   void find_body(std::string_view line) {
     std::optional<JsonBody> body;
+    if (earlier_ && options_.shape != Shape::kWide &&
+        (options_.price_column + options_.bid_column + options_.ask_column).empty()) {
+      body.emplace(earlier_->body);
+    }
     fields_.read(line, nullptr, [&](Record record) {
       if (!body && options_.shape != Shape::kWide) body = JsonBody::find(record, options_);
     });
@@ -146,10 +154,14 @@ class JsonRows::Converter {
 
   /// Heartbeats and answers to subscriptions may come before the first quote.
   bool find_columns(Record record) {
-    JsonColumns columns{record, body_, options_};
+    JsonColumns columns{record, body_, options_, earlier_};
     if (columns.lack() == Lack::kNothing) {
       columns_.emplace(std::move(columns));
       return true;
+    }
+    if (columns.lack() == Lack::kShape) {
+      report_.skip(Skip::kNoPrice, 1, place());
+      return false;
     }
     const std::string why = fmt::format("{}: {}", place(), describe_lack(columns.lack(), record));
     // It has prices in several places, and nothing says which is the quote.
@@ -192,6 +204,7 @@ class JsonRows::Converter {
   ReadOptions options_;
   Schema folder_flags_;
   ReadReport& report_;
+  std::optional<JsonShape> earlier_;
   JsonFields fields_;
   JsonBody body_;
   std::vector<std::pair<std::string, std::string>> conditions_;
@@ -203,8 +216,10 @@ class JsonRows::Converter {
   int priceless_ = 0;
 };
 
-JsonRows::JsonRows(std::string name, const ReadOptions& options, ReadReport& report)
-    : converter_(std::make_unique<Converter>(std::move(name), options, report)) {}
+JsonRows::JsonRows(std::string name, const ReadOptions& options, ReadReport& report,
+                   std::optional<JsonShape> earlier)
+    : converter_(
+          std::make_unique<Converter>(std::move(name), options, report, std::move(earlier))) {}
 
 JsonRows::~JsonRows() = default;
 
@@ -218,6 +233,10 @@ void JsonRows::convert(std::string_view lines, std::string& rows) {
 
 bool JsonRows::is_whole(std::string_view line) { return converter_->is_whole(line); }
 bool JsonRows::has_columns() const { return converter_->columns().has_value(); }
+std::optional<JsonShape> JsonRows::shape() const {
+  const std::optional<JsonColumns>& columns = converter_->columns();
+  return columns ? std::optional{columns->shape()} : std::nullopt;
+}
 void JsonRows::describe(ReadOptions& options) const { converter_->describe(options); }
 std::shared_ptr<const RowLines> JsonRows::lines() const { return converter_->lines(); }
 

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
 #include "base/error.hpp"
+#include "files/json/json_shape.hpp"
 #include "files/read/row_lines.hpp"
 #include "files/read_options.hpp"
 #include "files/read_report.hpp"
@@ -28,8 +30,10 @@ class NoQuote : public Error {
 /// nested field is named `data.bid` or `bids.0.0`, and a time before the object `prefix`.
 class JsonRows {
  public:
-  /// What is left out is counted in `report`, which must outlive this.
-  JsonRows(std::string name, const ReadOptions& options, ReadReport& report);
+  /// What is left out is counted in `report`, which must outlive this. `earlier` is another
+  /// reader's shape(), which holds wherever the options do not say otherwise.
+  JsonRows(std::string name, const ReadOptions& options, ReadReport& report,
+           std::optional<JsonShape> earlier = {});
   ~JsonRows();
 
   /// Appends the rows of whole `lines`. Throws Error at a bad one, after those before it.
@@ -39,6 +43,8 @@ class JsonRows {
   bool is_whole(std::string_view line);
 
   bool has_columns() const;
+  /// Nothing until it has columns.
+  std::optional<JsonShape> shape() const;
   /// Changes the options, so that they are for the rows.
   void describe(ReadOptions& options) const;
   std::shared_ptr<const RowLines> lines() const;

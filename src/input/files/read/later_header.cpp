@@ -1,5 +1,7 @@
 #include "files/read/later_header.hpp"
 
+#include <absl/strings/ascii.h>
+
 #include <algorithm>
 #include <set>
 
@@ -40,8 +42,12 @@ bool may_be_symbols(const Layout& layout, std::span<const std::string> cells) {
 }
 
 bool may_be_header(const Layout& layout, const Row& row) {
+  const auto is_binary = [](const std::string& cell) {
+    return std::ranges::any_of(
+        cell, [](char c) { return absl::ascii_iscntrl(c) && !absl::ascii_isspace(c); });
+  };
   if (row.size() < 2 || (row[0].starts_with('#') && !layout.headings[0].starts_with('#')) ||
-      any_of(row, is_value)) {
+      any_of(row, is_value) || any_of(row, is_binary)) {
     return false;
   }
   const auto is_own = [&](const std::string& cell) {
