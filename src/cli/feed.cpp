@@ -145,13 +145,17 @@ void follow(const FeedFlags& flags, const Cluster& cluster, const wire::Head& he
   }
 }
 
+feeding::RelayOptions relay_options(const FeedFlags& flags) {
+  return {.place = {flags.file, flags.kafka_properties},
+          .read = flags.read,
+          .line = flags.send.line,
+          .twin = flags.send.twin,
+          .after = flags.after,
+          .skips_lost = flags.skip_lost};
+}
+
 void relay(const FeedFlags& flags, const Cluster& cluster) {
-  const feeding::RelayOptions options{.place = {flags.file, flags.kafka_properties},
-                                      .read = flags.read,
-                                      .line = flags.send.line,
-                                      .twin = flags.send.twin,
-                                      .after = flags.after,
-                                      .skips_lost = flags.skip_lost};
+  const feeding::RelayOptions options = relay_options(flags);
   feeding::Tally tally;
   const Sender sender{tally, [&](const std::stop_token& stop) {
                         feeding::relay_topic(cluster, options, tally, stop);
@@ -178,7 +182,8 @@ void check_source(const FeedFlags& flags) {
 void feed(FeedFlags& flags) {
   check_source(flags);
   const Cluster cluster = load_cluster(flags.send.cluster);
-  const wire::Head head = feeding::read_log_head(cluster, flags.send.line_name());
+  const wire::Head head = feeding::read_log_head(
+      cluster, is_topic(flags) ? relay_options(flags).line_of(0) : flags.send.line_name());
   const Duration correction = feeding::time_of(head) - std::chrono::system_clock::now();
   flags.read.takes_splits = flags.read.has_sequel = true;
   fit_to(flags.read, head.settings());

@@ -19,6 +19,10 @@ def quote(bid: object, second: int | None = None, symbol: str = "A") -> dict[str
     return {"ts": ts, "symbol": symbol, "bid": bid, "ask": bid}
 
 
+def quotes(*numbers: int) -> list[dict[str, object]]:
+    return [quote(number, number) for number in numbers]
+
+
 def relay(cluster: NodeCluster, url: str, *flags: object) -> "subprocess.Popen[str]":
     return cluster._launch("feed", url, "--json", "--cluster", cluster.file, *flags,
                            stdout=subprocess.PIPE, stderr=subprocess.PIPE)

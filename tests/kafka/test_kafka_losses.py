@@ -4,24 +4,13 @@ import datetime
 import json
 import pathlib
 import time
-from collections.abc import Iterator
 
 import pytest
-from relays import START_NS, bids, failure_of, quote, relay, relay_until
+from relays import START_NS, bids, failure_of, quote, quotes, relay, relay_until
 
 from support import wait_for
 from support.kafka_broker import PASSWORD, Broker
 from support.nodes import NodeCluster
-
-
-@pytest.fixture
-def broker() -> Iterator[Broker]:
-    with Broker() as running:
-        yield running
-
-
-def quotes(*numbers: int) -> list[dict[str, object]]:
-    return [quote(number, number) for number in numbers]
 
 
 @pytest.mark.parametrize("count", [1, 5])

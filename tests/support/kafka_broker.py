@@ -6,12 +6,14 @@ epochs or topic ids, so a reader gets no help from those.
 
 import base64
 import contextlib
+import functools
 import hashlib
 import hmac
 import json
 import socketserver
 import threading
 import time
+from collections.abc import Callable
 from struct import pack, unpack, unpack_from
 
 FETCH, OFFSETS, METADATA, HANDSHAKE, VERSIONS, CONFIGS, SIGN_IN = 1, 2, 3, 17, 18, 32, 36
@@ -22,6 +24,7 @@ PRODUCER = 7
 PASSWORD = "made-up"
 
 
+@functools.lru_cache(maxsize=1)
 def _crc32c(data: bytes) -> int:
     crc = 0xFFFFFFFF
     for byte in data:
@@ -66,6 +69,8 @@ class Broker(socketserver.ThreadingTCPServer):
         self.oldest = self.end = 0
         self.empty_fetches = 0
         """Since the last change."""
+        self.on_fetch: Callable[[int], int | None] = lambda offset: None
+        """Runs before each answer, and may give an error code for it."""
         threading.Thread(target=self.serve_forever, args=[0.02], daemon=True).start()
 
     def __exit__(self, *_: object) -> None:
@@ -115,8 +120,9 @@ class Broker(socketserver.ThreadingTCPServer):
         if key == HANDSHAKE:
             return bytes(2) + _list(_text("SCRAM-SHA-512"))
         time.sleep(0.01 * (key == FETCH))
+        error = self.on_fetch(unpack(">q", body[-12:-4])[0]) if key == FETCH else None
         with self.lock:
-            found = self._fetch(body) if key == FETCH else self._find_offset(body)
+            found = self._fetch(body, error) if key == FETCH else self._find_offset(body)
         return bytes(4) + _list(_text("quotes") + _list(bytes(4) + found))
 
     def _find_offset(self, body: bytes) -> bytes:
@@ -124,10 +130,10 @@ class Broker(socketserver.ThreadingTCPServer):
         later = min((at for at in self.batches if self.stamps_ms[at] >= stamp), default=-1)
         return pack(">hqq", 0, -1, {-1: self.end, -2: self.oldest}.get(stamp, later))
 
-    def _fetch(self, body: bytes) -> bytes:
+    def _fetch(self, body: bytes, error: int | None) -> bytes:
         (offset,) = unpack(">q", body[-12:-4])
-        if not self.oldest <= offset <= self.end:
-            return pack(">hqqii", 1, -1, -1, 0, 0)
+        if error or not self.oldest <= offset <= self.end:
+            return pack(">hqqii", error or 1, -1, -1, 0, 0)
         self.empty_fetches += offset == self.end
         aborted = [pack(">qq", PRODUCER, first) for first, end in self.aborted if end >= offset]
         records = b"".join(batch for at, batch in self.batches.items() if at >= offset)

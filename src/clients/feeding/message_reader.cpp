@@ -28,8 +28,9 @@ std::string_view cause_in(std::string_view text) {
   return text.starts_with(kNameless) ? text.substr(text.find(": ") + 2) : text;
 }
 
-/// A schema registry's serialiser puts a mark and the schema's number in front.
-std::string_view without_registry_prefix(std::string_view message) {
+/// A schema registry's serialiser puts a mark and the schema's number in front. Nothing if what
+/// follows that is not JSON.
+std::optional<std::string_view> without_registry_prefix(std::string_view message) {
   using namespace std::string_view_literals;
   struct Prefix {
     std::string_view mark;
@@ -43,30 +44,23 @@ std::string_view without_registry_prefix(std::string_view message) {
       return message.substr(size);
     }
   }
-  throw Error("has a schema registry's prefix and no plain JSON; Avro and Protobuf are not read");
+  return std::nullopt;
+}
+
+std::uint64_t count_out_of_range(const ReadReport& report) {
+  std::uint64_t rows = 0;
+  for (const auto& [fault, found] : report.unusable) {
+    if (fault == PriceFault::kHuge || fault == PriceFault::kTiny) rows += found.quotes;
+  }
+  return rows;
 }
 
 }  // namespace
 
 std::span<const Quote> MessageReader::read(std::int64_t offset, std::string_view message) try {
+  is_lead_in_ = false;
   note_offset(offset);
-  const std::span<const Quote> quotes = parse(message);
-  if (!stream_) return {};
-  // A file is asked about once it has many. Here the first would be passed for good by then.
-  const ReadReport& report = stream_->report();
-  if (std::exchange(lone_sides_, report.lone_sides) != report.lone_sides &&
-      !options_.skip_bad_rows) {
-    throw Error("messages have a bid or an ask alone; {}", kMissingSideAdvice);
-  }
-  for (const auto& [why, skipped] : report.skipped) {
-    if (why == Skip::kUnwanted || why == Skip::kNotData) continue;
-    const std::uint64_t before = std::exchange(rows_skipped_[why], skipped.count);
-    if (before == skipped.count) continue;
-    const bool has_cause = before == 0 && skipped.first.find(": ") != std::string::npos;
-    note_skipped(offset, has_cause ? std::string{cause_in(skipped.first)}
-                                   : fmt::format("a row {}", to_string(why)));
-  }
-  return quotes;
+  return parse(message);
 } catch (const Error& error) {
   const bool is_other_kind = trusts_flags_ && dynamic_cast<const NoQuote*>(&error) != nullptr;
   if (!(options_.skip_bad_rows || is_other_kind) || has_quotes_ ||
@@ -74,25 +68,46 @@ std::span<const Quote> MessageReader::read(std::int64_t offset, std::string_view
     throw Error("{}, offset {}: {}", name_, offset, cause_in(error.what()));
   }
   // The layout is chosen from the first message, so the next must be taken for that.
-  note_skipped(offset, cause_in(error.what()));
+  note_skipped(cause_in(error.what()));
   restart();
   return {};
 }
 
 void MessageReader::lead_in(std::int64_t offset, std::string_view message) try {
+  is_lead_in_ = true;
   note_offset(offset);
   parse(message);
-  if (!stream_) return;
-  lone_sides_ = stream_->report().lone_sides;
-  for (const auto& [why, skipped] : stream_->report().skipped) rows_skipped_[why] = skipped.count;
 } catch (const Error&) {
   restart();  // That run had other flags.
 }
 
+/// Tells of each row of the last message that was left out.
+void MessageReader::account_for_rows(std::size_t quotes) {
+  const ReadReport& report = stream_->report();
+  // A file is asked about once it has many. Here the first would be passed for good by then.
+  if (std::exchange(lone_sides_, report.lone_sides) != report.lone_sides &&
+      !options_.skip_bad_rows && !is_lead_in_) {
+    throw Error("messages have a bid or an ask alone; {}", kMissingSideAdvice);
+  }
+  if (const auto rows = count_out_of_range(report); std::exchange(out_of_range_, rows) != rows) {
+    note_skipped("a row with a price that is too large or too small");
+  }
+  for (const auto& [why, skipped] : report.skipped) {
+    const std::uint64_t before = std::exchange(rows_skipped_[why], skipped.count);
+    // Rows of CSV may come under their headings each time.
+    if (before == skipped.count || why == Skip::kUnwanted ||
+        (why == Skip::kNotData && quotes != 0)) {
+      continue;
+    }
+    const bool has_cause = before == 0 && skipped.first.find(": ") != std::string::npos;
+    note_skipped(has_cause ? std::string{cause_in(skipped.first)}
+                           : fmt::format("a row {}", to_string(why)));
+  }
+}
+
 void MessageReader::note_offset(std::int64_t offset) {
   offset_ = offset;
-  if (!stream_) marks_ = {{first_offset_ = offset}};
-  if (offset < marks_.back().offset + kOffsetsPerMark || holds_rows()) return;
+  if (!stream_ || offset < marks_.back().offset + kOffsetsPerMark || holds_rows()) return;
   marks_.push_back({offset, stream_->best().rows()});
   const std::uint64_t spent = stream_->best().spent_rows();
   while (marks_.size() > 1 && marks_[1].rows <= spent) marks_.pop_front();
@@ -103,23 +118,44 @@ std::int64_t MessageReader::lead_in_offset() const {
   return std::max(first_offset_, std::min(offset_ - kLeastLeadIn, marks_.front().offset));
 }
 
+void MessageReader::start(std::string_view message) {
+  restart();
+  is_json_ = is_json_lines(message);
+  if (!is_json_ && options_.header.empty()) {
+    if (const std::string_view why = other_format(message); !why.empty()) throw Error("{}", why);
+    throw Error("{} is no JSON object; for CSV, name the columns with --header", shown(message));
+  }
+  marks_ = {{first_offset_ = offset_}};
+  stream_.emplace(std::string{kNameless}, options_);
+  stream_->keep_to(earlier_shape_);
+  stream_->watch_parts([this](std::string_view symbol, std::string_view listing, const Quote& row) {
+    joined_rows_.push_back({std::string{symbol}, std::string{listing}, row.time,
+                            row.bid == kUnchanged || row.ask == kUnchanged, is_lead_in_});
+  });
+}
+
 void MessageReader::restart() {
   stream_.reset();
   rows_skipped_.clear();
-  lone_sides_ = 0;
+  lone_sides_ = out_of_range_ = 0;
   has_quotes_ = false;
 }
 
 std::span<const Quote> MessageReader::parse(std::string_view message) {
-  message = without_byte_order_mark(without_registry_prefix(message));
+  const std::optional<std::string_view> plain = without_registry_prefix(message);
+  if (!plain) {
+    constexpr std::string_view kWhy =
+        "has a schema registry's prefix and no plain JSON; Avro and Protobuf are not read";
+    // The stream has not seen it, and so can go on.
+    if (!is_lead_in_ && !(options_.skip_bad_rows && has_rows())) throw Error("{}", kWhy);
+    note_skipped(kWhy);
+    return {};
+  }
+  message = without_byte_order_mark(*plain);
   if (message.find_first_not_of(" \t\r\n") == message.npos) return {};
-  if (!stream_) {
-    is_json_ = is_json_lines(message);
-    if (!is_json_ && options_.header.empty()) {
-      if (const std::string_view why = other_format(message); !why.empty()) throw Error("{}", why);
-      throw Error("{} is no JSON object; for CSV, name the columns with --header", shown(message));
-    }
-    stream_.emplace(std::string{kNameless}, options_);
+  // A message that gave no row does not settle whether the topic has JSON or CSV.
+  if (!stream_ || (!has_rows() && !options_.header.empty() && is_json_lines(message) != is_json_)) {
+    start(message);
   }
   text_ = message;
   // A message may be one object over several lines, or several objects with a line each.
@@ -136,12 +172,13 @@ std::span<const Quote> MessageReader::parse(std::string_view message) {
     throw Error("found no symbol; give --symbol-column, or --symbol");
   }
   has_quotes_ |= !quotes.empty();
+  account_for_rows(quotes.size());
   return quotes;
 }
 
-void MessageReader::note_skipped(std::int64_t offset, std::string_view why) {
-  if (!skipped_.add()) return;
-  spdlog::warn("{}, offset {}: skipped ({} so far): {}", name_, offset, skipped_.count(), why);
+void MessageReader::note_skipped(std::string_view why) {
+  if (is_lead_in_ || !skipped_.add()) return;
+  spdlog::warn("{}, offset {}: skipped ({} so far): {}", name_, offset_, skipped_.count(), why);
 }
 
 }  // namespace comove::feeding

@@ -7,9 +7,12 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
+#include <vector>
 
 #include "base/quote_source.hpp"
 #include "base/warning_tally.hpp"
+#include "feeding/spread_check.hpp"
 #include "files/quote_stream.hpp"
 #include "files/read_report.hpp"
 
@@ -30,18 +33,29 @@ class MessageReader : public QuoteSource {
   void lead_in(std::int64_t offset, std::string_view message);
 
   /// An earlier run has had quotes. So a first message that lacks a time or a price is passed over,
-  /// as that run would have done.
-  void trust_flags() { trusts_flags_ = true; }
+  /// as that run would have done, and JSON is read by that run's shape().
+  void go_on_from(std::optional<JsonShape> shape) {
+    trusts_flags_ = true;
+    earlier_shape_ = std::move(shape);
+  }
 
-  /// Whether any message has given a quote. The next five need that.
+  /// The rows of venues or sides since the last call.
+  std::vector<JoinedRow> take_joined_rows() { return std::exchange(joined_rows_, {}); }
+  /// How many times it has passed over a message, or a part of one.
+  std::uint64_t skipped() const { return skipped_.count(); }
+
+  /// Whether any message has given a quote. The next six need that.
   bool has_quotes() const { return has_quotes_; }
   std::span<const std::string> symbols() const override { return stream_->symbols(); }
   std::span<const ShareSplit> splits() const override { return stream_->splits(); }
   bool joins_rows() const { return stream_->joins_rows(); }
   std::optional<PriceKind> prices() const { return stream_->report().prices; }
+  std::optional<JsonShape> shape() const { return stream_->json_shape(); }
   /// Where another reader must start, to read what follows the last message as this one will.
   std::int64_t lead_in_offset() const;
   bool holds_rows() const { return stream_ && stream_->holds_rows(); }
+  /// Whether any message has given a quote, or a part of one.
+  bool has_rows() const { return stream_ && (stream_->report().quotes != 0 || holds_rows()); }
 
  private:
   /// So many rows had been joined before the message at that offset.
@@ -54,8 +68,10 @@ class MessageReader : public QuoteSource {
   std::span<const Quote> parse(std::string_view message);
   /// Call it before each message is parsed.
   void note_offset(std::int64_t offset);
+  void start(std::string_view message);
   void restart();
-  void note_skipped(std::int64_t offset, std::string_view why);
+  void account_for_rows(std::size_t quotes);
+  void note_skipped(std::string_view why);
 
   std::string name_;
   ReadOptions options_;
@@ -69,7 +85,12 @@ class MessageReader : public QuoteSource {
   bool is_json_ = false;
   bool has_quotes_ = false;
   bool trusts_flags_ = false;
+  bool is_lead_in_ = false;
+  std::optional<JsonShape> earlier_shape_;
+  std::vector<JoinedRow> joined_rows_;
+  /// What the stream had counted before this message.
   std::uint64_t lone_sides_ = 0;
+  std::uint64_t out_of_range_ = 0;
   std::map<Skip, std::uint64_t> rows_skipped_;
   WarningTally skipped_;
 };

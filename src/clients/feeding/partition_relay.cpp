@@ -34,10 +34,12 @@ void JointTally::add_acked(std::uint64_t quotes) {
 }
 
 PartitionRelay::PartitionRelay(const Cluster& cluster, const RelayOptions& options,
-                               const kafka::Topic& topic, std::int32_t number, JointTally& tally)
+                               const kafka::Consumer& topic, std::int32_t number, JointRun& joint)
     : options_(options),
-      tally_(tally),
-      line_(fmt::format("{}-{}", options.line.empty() ? topic.name() : options.line, number)),
+      joint_(joint),
+      topic_(topic),
+      number_(number),
+      line_(options.line_of(number)),
       partition_(topic, number, options.skips_lost),
       reader_(partition_.name(), compared_with_log(options.read, cluster, line_)),
       splits_(cluster.for_line(line_), reader_),
@@ -49,31 +51,40 @@ FeedClient::Handlers PartitionRelay::handlers() {
   return {.on_acked =
               [this](std::uint64_t through) {
                 const std::lock_guard lock(mutex_);
-                tally_.add_acked(through - std::exchange(acked_, through));
+                joint_.tally.add_acked(through - std::exchange(acked_, through));
               },
           .on_refused =
               [this](const wire::RefusedQuotes& quotes) {
                 const std::lock_guard lock(mutex_);
-                tally_.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
+                joint_.tally.add_refused(quotes.last() - quotes.first() + 1 - quotes.stored());
                 refused_.push_back(quotes);
               },
           .holds_quotes = [this] { return is_sending_ || !partition_.is_drained(); }};
 }
 
-void PartitionRelay::open() {
+UnixNanos PartitionRelay::open() {
   prices_.emplace(feed_);
-  if (const std::string text{before_prices(feed_.stored_cursor())}; !text.empty()) {
-    const std::optional<TopicCursor> stored = parse_topic_cursor(text);
-    if (!stored) {
-      throw Error("{}: its line was fed from something else than Kafka; give another --line",
-                  partition_.name());
-    }
-    cursor_ = *stored;
-    reader_.trust_flags();
-  } else if (options_.after) {
-    cursor_.read.position.next = partition_.offset_after(*options_.after - kClockSkew);
+  const std::string text{before_prices(feed_.stored_cursor())};
+  const auto stored = text.empty() ? TopicCursor{.is_untried = true} : parse_topic_cursor(text);
+  if (!stored) {
+    throw Error(
+        "{}: line {} was fed from something else than Kafka, or by a later release. Give another "
+        "--line, and --after with the time up to which the log has the topic's quotes",
+        partition_.name(), line_);
   }
-  cursor_.after = options_.after.value_or(cursor_.after);
+  cursor_ = *stored;
+  if (!cursor_.is_untried) reader_.go_on_from(cursor_.shape);
+  return cursor_.after;
+}
+
+void PartitionRelay::start(UnixNanos after) {
+  const bool has_cursor = cursor_.read.position.next >= 0;
+  after = options_.after.value_or(has_cursor ? cursor_.after : after);
+  const bool has_other_after = std::exchange(cursor_.after, after) != after;
+  if (has_other_after && cursor_.is_untried) {
+    cursor_.settled = cursor_.read = {{topic_.offset_after(number_, after - kClockSkew)}};
+  }
+  is_cursor_due_ = has_other_after || !has_cursor;
   continues_ = cursor_.through != 0;
   if (continues_) owed_ = from_wire(feed_.first_receipt().owed(), 1);
   if (!owed_.empty() && options_.read.skip_bad_rows) {
@@ -89,6 +100,7 @@ void PartitionRelay::open() {
   place_ = cursor_.read.place;
   lead_in_ = cursor_.read.lead_in;
   partition_.start(cursor_.read.position, lead_in_);
+  send();
 }
 
 void PartitionRelay::run(const std::stop_token& stop) {
@@ -104,15 +116,34 @@ void PartitionRelay::run(const std::stop_token& stop) {
     } catch (const Error&) {
       fault = std::current_exception();
     }
+    try {
+      if (!wait_for_others(stop)) break;
+    } catch (const Error&) {
+      fault = std::current_exception();
+      break;
+    }
     send();
     settle();
     if (partition_.is_drained() && !std::exchange(is_live_, true)) feed_.go_live();
   }
   feed_.flush();
   settle();
+  if (reader_.skipped() != 0)
+    spdlog::warn("{}: {} skipped in all", partition_.name(), reader_.skipped());
   if (refusal_)
     throw Error("{}; the next run sends them again, or give --skip-bad-rows", *refusal_);
   if (fault) std::rethrow_exception(fault);
+}
+
+/// False if the run is stopped first.
+bool PartitionRelay::wait_for_others(const std::stop_token& stop) {
+  const std::vector<JoinedRow> rows = reader_.take_joined_rows();
+  joint_.spread.note(number_, rows, partition_.has_backlog());
+  while (!rows.empty() && !joint_.spread.wait_for_others(number_, 100ms)) {
+    if (stop.stop_requested()) return false;
+    partition_.keep_watch();
+  }
+  return true;
 }
 
 bool PartitionRelay::take(std::int64_t offset, std::string_view value) {
@@ -125,6 +156,11 @@ bool PartitionRelay::take(std::int64_t offset, std::string_view value) {
   if (cursor_.read.position.next < 0) cursor_.read.position.next = offset;
   const std::span<const Quote> quotes = reader_.read(offset, value);
   if (!quotes.empty()) prices_->join(reader_.prices());
+  if (!quotes.empty() && !std::exchange(has_quotes_, true)) {
+    cursor_.is_untried = false;
+    cursor_.shape = reader_.shape();
+    joint_.has_quotes = true;
+  }
   if (is_twin() && !quotes.empty() && (quotes.size() > 1 || reader_.joins_rows())) {
     throw Error("{}, offset {}: with --twin, each message must be one whole quote",
                 partition_.name(), offset);
@@ -157,18 +193,26 @@ void PartitionRelay::end_second_reading() {
   earlier_end_.reset();
 }
 
-/// Until a message has given a quote the flags may be wrong, so the cursor stays where it is.
+/// Until a message has given a quote the flags may be wrong, so the cursor passes none that was
+/// skipped. Another partition's quote will do, for one that has nothing but heartbeats.
+bool PartitionRelay::may_move() const {
+  if (holds_rows_) return false;
+  if (reader_.has_quotes()) return true;
+  return joint_.has_quotes && partition_.is_drained() && !reader_.has_rows();
+}
+
 void PartitionRelay::send() {
-  if (earlier_end_) return;
-  const bool may_move = reader_.has_quotes() && !holds_rows_;
-  const Point read = may_move ? Point{partition_.position(), place_, lead_in_} : cursor_.read;
+  // The first fetch shows where an empty partition stands.
+  if (cursor_.read.position.next < 0) cursor_.read.position.next = partition_.position().next;
+  if (earlier_end_ || cursor_.read.position.next < 0) return;
+  const Point read = may_move() ? Point{partition_.position(), place_, lead_in_} : cursor_.read;
   if (!quotes_.empty()) {
     splits_.announce_before(quotes_, 0s);
     const std::span<const std::string> symbols = reader_.symbols();
     for (; symbols_ < symbols.size(); ++symbols_) feed_.symbol(symbols[symbols_]);
     sent_.push_back({sent_count_ + 1, cursor_.read, origins_});
     sent_count_ += quotes_.size();
-    tally_.add_sent(quotes_.size(), is_live_);
+    joint_.tally.add_sent(quotes_.size(), is_live_);
   }
   std::size_t begin = 0;
   for (std::size_t end = 1; end < quotes_.size(); ++end) {
@@ -176,7 +220,8 @@ void PartitionRelay::send() {
     if (follows && end - begin < kMaxBatchQuotes) continue;
     send_part(std::exchange(begin, end), end, cursor_.read);
   }
-  if (!quotes_.empty() || read != cursor_.read) send_part(begin, quotes_.size(), read);
+  if (std::exchange(is_cursor_due_, false) || !quotes_.empty() || read != cursor_.read)
+    send_part(begin, quotes_.size(), read);
   quotes_.clear();
   origins_.clear();
   is_sending_ = holds_rows_;

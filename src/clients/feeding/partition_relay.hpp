@@ -14,6 +14,7 @@
 #include "feeding/line_prices.hpp"
 #include "feeding/message_reader.hpp"
 #include "feeding/split_announcer.hpp"
+#include "feeding/spread_check.hpp"
 #include "feeding/topic_cursor.hpp"
 #include "feeding/topic_relay.hpp"
 #include "market/number_ranges.hpp"
@@ -35,6 +36,14 @@ class JointTally {
   std::uint64_t acked_ = 0;
 };
 
+/// What the partitions of one run share.
+struct JointRun {
+  JointTally tally;
+  SpreadCheck spread;
+  /// Some message has given a quote, so the flags are right.
+  std::atomic<bool> has_quotes = false;
+};
+
 /// Stores each message of one partition once, on a line of its own.
 ///
 /// The log notes the places of the quotes that it refuses. A refusal ends the run, and the next one
@@ -42,11 +51,13 @@ class JointTally {
 class PartitionRelay {
  public:
   /// All of these outlive it.
-  PartitionRelay(const Cluster& cluster, const RelayOptions& options, const kafka::Topic& topic,
-                 std::int32_t number, JointTally& tally);
+  PartitionRelay(const Cluster& cluster, const RelayOptions& options, const kafka::Consumer& topic,
+                 std::int32_t number, JointRun& joint);
 
-  /// Waits until the line is open.
-  void open();
+  /// Waits until the line is open, and returns the RelayOptions::after of its earlier runs.
+  UnixNanos open();
+  /// `after` is for a line that has no cursor, unless the options say otherwise.
+  void start(UnixNanos after);
   void run(const std::stop_token& stop);
 
  private:
@@ -68,19 +79,26 @@ class PartitionRelay {
   bool take(std::int64_t offset, std::string_view value);
   bool is_owed(std::uint64_t place) const;
   void end_second_reading();
+  bool wait_for_others(const std::stop_token& stop);
+  bool may_move() const;
   void send();
   void send_part(std::size_t begin, std::size_t end, const Point& read);
   void settle();
   std::int64_t offset_of(std::uint64_t number) const;
 
   const RelayOptions& options_;
-  JointTally& tally_;
+  JointRun& joint_;
+  const kafka::Consumer& topic_;
+  const std::int32_t number_;
   const std::string line_;
   kafka::Partition partition_;
   MessageReader reader_;
   SplitAnnouncer splits_;
 
   TopicCursor cursor_;
+  /// It is to be sent, though it may not have moved.
+  bool is_cursor_due_ = false;
+  bool has_quotes_ = false;
   std::optional<LinePrices> prices_;
   /// Until the messages that earlier runs have sent are read again: where those ended.
   std::optional<Point> earlier_end_;

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/time.hpp"
+#include "files/json/json_shape.hpp"
 #include "kafka/partition.hpp"
 
 namespace comove::feeding {
@@ -29,13 +30,19 @@ struct TopicCursor {
   Point settled;
   /// Quotes up to this time are left out, and have no places.
   UnixNanos after = UnixNanos::min();
+  /// No message has given a quote yet, so the flags may be wrong.
+  bool is_untried = false;
+  std::optional<JsonShape> shape;
 
   bool operator==(const TopicCursor&) const = default;
 };
 
+/// Twelve numbers, and then the last two members in JSON if they say anything. Release 0.8.0 knows
+/// only the numbers, and refuses more.
 std::string to_string(const TopicCursor& cursor);
 
-/// Also takes an offset alone, as a person gives it to `comove retire --cursor`.
+/// Also takes an offset alone, as a person gives it to `comove retire --cursor`, and the offset
+/// and checksum that the relay of release 0.7.0 stored.
 std::optional<TopicCursor> parse_topic_cursor(const std::string& text);
 
 }  // namespace comove::feeding

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <optional>
 #include <stop_token>
 #include <string>
@@ -21,6 +22,8 @@ struct RelayOptions {
   /// Quotes up to this time are left out, by later runs too.
   std::optional<UnixNanos> after;
   bool skips_lost = false;
+
+  std::string line_of(std::int32_t partition) const;
 };
 
 /// Stores each message of a Kafka topic once, until it is stopped. Each partition has a feed line,

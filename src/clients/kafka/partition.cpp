@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/crc.hpp>
 #include <utility>
 
@@ -15,7 +16,7 @@ constexpr Duration kPatience = 30s;
 constexpr Duration kLongestWait = 100ms;
 /// A broker's word that it has no more holds this long, and is asked for again halfway.
 constexpr Duration kDrainedFor = 1s;
-/// A wait this long is a pause, although the broker has not said that it has no more.
+/// A broker that has not been heard for this long may have another log.
 constexpr Duration kStall = 1s;
 constexpr int kMostAtOnce = 2048;
 
@@ -32,25 +33,40 @@ std::uint32_t checksum_of(const rd_kafka_message_t& message) {
   return crc.checksum();
 }
 
-}  // namespace
-
-std::unique_ptr<Topic> open_to_read(const Place& place) {
-  const Topic::Properties defaults{{"fetch.wait.max.ms", "10"},
-                                   {"fetch.error.backoff.ms", "100"},
-                                   {"fetch.queue.backoff.ms", "10"}};
-  const Topic::Properties fixed{{"check.crcs", "true"},
-                                {"enable.partition.eof", "true"},
-                                {"auto.offset.reset", "error"},
-                                {"enable.auto.commit", "false"},
-                                {"enable.auto.offset.store", "false"}};
-  return std::make_unique<Topic>(place, RD_KAFKA_CONSUMER, defaults, fixed);
+/// The relay of release 0.7.0 left the stamp out.
+bool has_checksum(const rd_kafka_message_t& message, std::uint32_t checksum) {
+  boost::crc_32_type crc;
+  crc.process_bytes(message.payload, message.len);
+  return checksum == checksum_of(message) || checksum == crc.checksum();
 }
 
-Partition::Partition(const Topic& topic, std::int32_t number, bool skips_lost)
+/// librdkafka tells of these, and tries again by itself.
+bool may_pass(rd_kafka_resp_err_t error) {
+  static constexpr std::array kPassing{RD_KAFKA_RESP_ERR_UNKNOWN,
+                                       RD_KAFKA_RESP_ERR_LEADER_NOT_AVAILABLE,
+                                       RD_KAFKA_RESP_ERR_NOT_LEADER_FOR_PARTITION,
+                                       RD_KAFKA_RESP_ERR_REQUEST_TIMED_OUT,
+                                       RD_KAFKA_RESP_ERR_BROKER_NOT_AVAILABLE,
+                                       RD_KAFKA_RESP_ERR_REPLICA_NOT_AVAILABLE,
+                                       RD_KAFKA_RESP_ERR_NETWORK_EXCEPTION,
+                                       RD_KAFKA_RESP_ERR_KAFKA_STORAGE_ERROR,
+                                       RD_KAFKA_RESP_ERR_FENCED_LEADER_EPOCH,
+                                       RD_KAFKA_RESP_ERR_UNKNOWN_LEADER_EPOCH,
+                                       RD_KAFKA_RESP_ERR_OFFSET_NOT_AVAILABLE,
+                                       RD_KAFKA_RESP_ERR_THROTTLING_QUOTA_EXCEEDED,
+                                       RD_KAFKA_RESP_ERR__TRANSPORT,
+                                       RD_KAFKA_RESP_ERR__TIMED_OUT,
+                                       RD_KAFKA_RESP_ERR__TIMED_OUT_QUEUE};
+  return std::ranges::count(kPassing, error) != 0;
+}
+
+}  // namespace
+
+Partition::Partition(const Consumer& topic, std::int32_t number, bool skips_lost)
     : topic_(topic), number_(number), skips_lost_(skips_lost) {}
 
 Partition::~Partition() {
-  if (is_fetching_) rd_kafka_consume_stop(topic_.handle(), number_);
+  if (is_fetching_) rd_kafka_consume_stop(handle(), number_);
 }
 
 std::string Partition::name() const {
@@ -71,31 +87,46 @@ void Partition::fetch() {
   is_checking_ = position_.last >= 0;
   std::int64_t offset = is_checking_ ? position_.last : position_.next;
   if (lead_in_ >= 0) offset = lead_in_;
-  if (std::exchange(is_fetching_, false)) rd_kafka_consume_stop(topic_.handle(), number_);
-  if (rd_kafka_consume_start(topic_.handle(), number_, offset) != 0) {
+  if (std::exchange(is_fetching_, false)) rd_kafka_consume_stop(handle(), number_);
+  if (rd_kafka_consume_start(handle(), number_, offset) != 0) {
     throw Error("{}: {}", name(), rd_kafka_err2str(rd_kafka_last_error()));
   }
   is_fetching_ = true;
 }
 
 void Partition::read(const OnMessage& on_message) {
-  const std::int64_t next = position_.next;
+  keep_watch();
   for (int count = 0; count < kMostAtOnce; ++count) {
     const int wait_ms = count == 0 ? to_ms(kLongestWait) : 0;
-    Message message{rd_kafka_consume(topic_.handle(), number_, wait_ms), rd_kafka_message_destroy};
-    if (!message && count == 0) wait_idly();
+    Message message{rd_kafka_consume(handle(), number_, wait_ms), rd_kafka_message_destroy};
+    note_silence();
+    // The last message of the queue is a fresh one.
+    if (!message && count > 0) heard_at_ = Clock::now();
     if (!message || !take(std::move(message), on_message)) break;
   }
-  if (position_.next != next) moved_at_ = Clock::now();
 }
 
-void Partition::wait_idly() {
+void Partition::keep_watch() {
   const auto now = Clock::now();
-  has_paused_ |= moved_at_ < now - kStall;
-  if (drained_until_.load() >= now + kDrainedFor / 2) return;
-  const auto ends = ask_for_ends(kDrainedFor / 2);
-  if (ends && ends->next < position_.next) refuse_as_other();
-  if (ends && ends->next == position_.next && !is_checking_) drained_until_ = now + kDrainedFor;
+  if (heard_at_ >= now - kStall / 4 || drained_until_.load() >= now + kDrainedFor / 2) return;
+  const auto ends = topic_.ask_for_ends(number_, kStall / 2);
+  note_silence();
+  if (!ends) return;
+  if (ends->next < position_.next && is_short_) refuse_as_other();
+  has_paused_ |= ends->next < std::exchange(end_, ends->next);
+  heard_at_ = Clock::now();
+  if (ends->next == position_.next && !is_checking_) drained_until_ = now + kDrainedFor;
+}
+
+void Partition::note_silence() { has_paused_ |= heard_at_ < Clock::now() - kStall; }
+
+bool Partition::has_backlog() const {
+  if (is_drained() || heard_at_ < Clock::now() - kPatience) return false;
+  std::int64_t oldest = -1;
+  std::int64_t fetched_end = -1;
+  rd_kafka_get_watermark_offsets(topic_.fetching().client(), topic_.name().c_str(), number_,
+                                 &oldest, &fetched_end);
+  return lead_in_ >= 0 || fetched_end < 0 || position_.next < std::max(fetched_end, end_);
 }
 
 bool Partition::take(Message message, const OnMessage& on_message) {
@@ -104,6 +135,7 @@ bool Partition::take(Message message, const OnMessage& on_message) {
     return true;
   }
   drained_until_ = Clock::time_point{};
+  is_short_ = false;
   const std::int32_t epoch = rd_kafka_message_leader_epoch(message.get());
   if (is_checking_) {
     if (message->offset <= position_.last) return take_earlier(*message, on_message);
@@ -115,7 +147,6 @@ bool Partition::take(Message message, const OnMessage& on_message) {
     fetch();
     return true;
   }
-  has_paused_ = false;
   advance_to(message->offset);
   const bool wants_more = on_message(message->offset, value_of(*message));
   position_.last = message->offset;
@@ -128,10 +159,10 @@ bool Partition::take_earlier(const rd_kafka_message_t& message, const OnMessage&
   const bool is_lead_in = lead_in_ >= 0;
   if (is_lead_in) lead_in_ = message.offset + 1;
   if (message.offset == position_.last) {
-    if (checksum_of(message) != position().checksum) refuse_as_other();
+    if (!has_checksum(message, position().checksum)) refuse_as_other();
     is_checking_ = has_paused_ = false;
     lead_in_ = -1;
-    moved_at_ = Clock::time_point::max();
+    heard_at_ = Clock::now();
   }
   return !is_lead_in || on_message(message.offset, value_of(message));
 }
@@ -139,11 +170,18 @@ bool Partition::take_earlier(const rd_kafka_message_t& message, const OnMessage&
 void Partition::take_error(const rd_kafka_message_t& error) {
   if (error.err == RD_KAFKA_RESP_ERR__AUTO_OFFSET_RESET) return recover_from_range();
   if (error.err == RD_KAFKA_RESP_ERR__BAD_MSG) return pass_damage(error);
+  if (may_pass(error.err)) {
+    has_paused_ = true;
+    if (troubles_.add())
+      spdlog::warn("{}: {}; trying again", name(), rd_kafka_message_errstr(&error));
+    return;
+  }
   if (error.err != RD_KAFKA_RESP_ERR__PARTITION_EOF) {
     throw Error("{}: {}", name(), rd_kafka_message_errstr(&error));
   }
-  // A new leader may not yet know its true end. If the log is shorter, wait_idly() hears of it.
-  if (error.offset < position_.next) return;
+  // A new leader may not yet know its true end. If the log is shorter, keep_watch() hears of it.
+  is_short_ = error.offset < position_.next;
+  if (is_short_) return;
   if (is_checking_) miss_last();
   advance_to(error.offset);
   has_paused_ = true;
@@ -161,7 +199,7 @@ void Partition::advance_to(std::int64_t offset) {
 }
 
 void Partition::recover_from_range() {
-  if (const auto ends = ask_for_ends(kDrainedFor); ends && position_.next >= 0) {
+  if (const auto ends = topic_.ask_for_ends(number_, kStall); ends && position_.next >= 0) {
     // With no last message to check, the broker's word that the log was too short must do.
     const bool was_short = position_.last < 0 && ends->oldest <= position_.next;
     if (ends->next < position_.next || was_short) refuse_as_other();
@@ -225,28 +263,6 @@ void Partition::refuse_as_other() const {
       "{}: the offsets before {} are not as they were read, so the topic was made anew or has lost "
       "its end. To read what it has now, retire its lines, and give another --line and --after",
       name(), position_.next);
-}
-
-std::optional<Partition::Ends> Partition::ask_for_ends(Duration patience) const {
-  Ends ends;
-  const auto error = rd_kafka_query_watermark_offsets(
-      topic_.client(), topic_.name().c_str(), number_, &ends.oldest, &ends.next, to_ms(patience));
-  return error == 0 ? std::optional{ends} : std::nullopt;
-}
-
-std::int64_t Partition::offset_after(UnixNanos time) const {
-  const std::unique_ptr<rd_kafka_topic_partition_list_t,
-                        decltype(&rd_kafka_topic_partition_list_destroy)>
-      list{rd_kafka_topic_partition_list_new(1), rd_kafka_topic_partition_list_destroy};
-  auto& found = *rd_kafka_topic_partition_list_add(list.get(), topic_.name().c_str(), number_);
-  found.offset = std::max<std::int64_t>(time.time_since_epoch() / 1ms + 1, 0);
-  // The end is asked for first, so that a message which comes meanwhile is not passed over.
-  const auto ends = ask_for_ends(kPatience);
-  const auto error = rd_kafka_offsets_for_times(topic_.client(), list.get(), to_ms(kPatience));
-  if (!ends || error != 0 || found.err != 0) {
-    throw Error("{}: its broker does not say where that time is", name());
-  }
-  return found.offset < 0 ? ends->next : found.offset;
 }
 
 }  // namespace comove::kafka

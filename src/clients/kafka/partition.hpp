@@ -4,17 +4,14 @@
 #include <chrono>
 #include <cstdint>
 #include <functional>
-#include <optional>
+#include <memory>
 #include <string>
 #include <string_view>
 
 #include "base/warning_tally.hpp"
-#include "kafka/topic.hpp"
+#include "kafka/consumer.hpp"
 
 namespace comove::kafka {
-
-/// A topic to read with Partitions.
-std::unique_ptr<Topic> open_to_read(const Place& place);
 
 /// How far a partition has been read.
 struct Position {
@@ -32,14 +29,15 @@ struct Position {
 ///
 /// Offsets are used again when a topic is made anew or loses its end. Neither can happen without a
 /// pause in the messages. So at the start and after each pause, the last message is fetched again,
-/// and must be as it was.
+/// and must be as it was. A queue of fetched messages would hide a pause, so while there is one the
+/// broker is asked for its end instead.
 class Partition {
  public:
   /// Returns whether it wants more at once.
   using OnMessage = std::function<bool(std::int64_t offset, std::string_view value)>;
 
   /// `topic` outlives this. With `skips_lost`, what Kafka cannot give is passed with a warning.
-  Partition(const Topic& topic, std::int32_t number, bool skips_lost);
+  Partition(const Consumer& topic, std::int32_t number, bool skips_lost);
   ~Partition();
 
   /// Before the messages from `position` on, it hands over again those from `lead_in` on, as far as
@@ -53,8 +51,12 @@ class Partition {
   /// After the last message for which `on_message` has returned.
   Position position() const;
 
-  /// The first offset that Kafka has stamped later than `time`, or else its end.
-  std::int64_t offset_after(UnixNanos time) const;
+  /// In place of read(), for a caller that is waiting. Without it the wait counts as a pause.
+  void keep_watch();
+
+  /// Whether more messages are known to be on their way, or nothing is known yet. It is false once
+  /// the broker has been silent for long.
+  bool has_backlog() const;
 
   /// Whether the broker has lately said that it has no more. Any thread may ask.
   bool is_drained() const { return Clock::now() < drained_until_.load(); }
@@ -64,14 +66,10 @@ class Partition {
  private:
   using Clock = std::chrono::steady_clock;
   using Message = std::unique_ptr<rd_kafka_message_t, decltype(&rd_kafka_message_destroy)>;
-  struct Ends {
-    std::int64_t oldest = 0;
-    std::int64_t next = 0;
-  };
 
-  std::optional<Ends> ask_for_ends(Duration patience) const;
+  rd_kafka_topic_t* handle() const { return topic_.fetching().handle(); }
   void fetch();
-  void wait_idly();
+  void note_silence();
   bool take(Message message, const OnMessage& on_message);
   bool take_earlier(const rd_kafka_message_t& message, const OnMessage& on_message);
   void take_error(const rd_kafka_message_t& error);
@@ -83,7 +81,7 @@ class Partition {
   void lose(const std::string& what);
   [[noreturn]] void refuse_as_other() const;
 
-  const Topic& topic_;
+  const Consumer& topic_;
   const std::int32_t number_;
   const bool skips_lost_;
   /// Its checksum is out of date while there is `last_`.
@@ -95,9 +93,13 @@ class Partition {
   /// The last message has been asked for again, and has yet to come.
   bool is_checking_ = false;
   bool has_paused_ = false;
-  /// When the newest message came, unless that was the last one again.
-  Clock::time_point moved_at_ = Clock::time_point::max();
+  /// A fetch has found the log to end before `position_`.
+  bool is_short_ = false;
+  /// When the broker last showed that the log goes on, and where it then ended.
+  Clock::time_point heard_at_ = Clock::now();
+  std::int64_t end_ = -1;
   WarningTally losses_;
+  WarningTally troubles_;
   std::atomic<Clock::time_point> drained_until_;
 };
 

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <span>
+#include <utility>
 
 #include "base/error.hpp"
 #include "files/bytes/csv.hpp"
@@ -50,16 +51,20 @@ void read_properties(const std::string& path, rd_kafka_conf_t* config) {
 
 }  // namespace
 
-Topic::Topic(const Place& place, rd_kafka_type_t type, const Properties& defaults,
-             const Properties& fixed) {
-  const std::size_t slash = place.url.find('/', kScheme.size());
-  if (!place.url.starts_with(kScheme) || slash == std::string::npos || slash == kScheme.size() ||
-      slash + 1 == place.url.size()) {
-    throw Error("write {} as kafka://HOST:PORT,HOST:PORT/TOPIC", shown(place.url));
+std::string Place::topic() const {
+  const std::size_t slash = url.find('/', kScheme.size());
+  if (!url.starts_with(kScheme) || slash == std::string::npos || slash == kScheme.size() ||
+      slash + 1 == url.size()) {
+    throw Error("write {} as kafka://HOST:PORT,HOST:PORT/TOPIC", shown(url));
   }
-  name_ = place.url.substr(slash + 1);
-  brokers_ = place.url.substr(kScheme.size(), slash - kScheme.size());
+  return url.substr(slash + 1);
+}
 
+Topic::Topic(const Place& place, rd_kafka_type_t type, const Properties& defaults,
+             const Properties& fixed)
+    : name_(place.topic()),
+      brokers_(
+          place.url.substr(kScheme.size(), place.url.size() - kScheme.size() - name_.size() - 1)) {
   auto config = owned(rd_kafka_conf_new(), rd_kafka_conf_destroy);
   set(config.get(), "client.id", "comove");
   set(config.get(), "socket.nagle.disable", "true");
@@ -80,7 +85,7 @@ Topic::Topic(const Place& place, rd_kafka_type_t type, const Properties& default
   if (!handle_) throw Error("topic {}: {}", shown(name_), rd_kafka_err2str(rd_kafka_last_error()));
 }
 
-std::int32_t Topic::count_partitions(Duration patience) const {
+std::vector<std::string> Topic::find_leaders(Duration patience) const {
   const rd_kafka_metadata_t* found = nullptr;
   if (const auto error = rd_kafka_metadata(client(), 0, handle(), &found, to_ms(patience))) {
     // They may have moved. librdkafka does not go back to these if one was down at the start.
@@ -91,7 +96,15 @@ std::int32_t Topic::count_partitions(Duration patience) const {
   const auto metadata = owned(found, rd_kafka_metadata_destroy);
   const auto error = found->topic_cnt == 1 ? found->topics->err : RD_KAFKA_RESP_ERR__UNKNOWN_TOPIC;
   if (error != 0) throw Error("topic {}: {}", shown(name_), rd_kafka_err2str(error));
-  return found->topics->partition_cnt;
+  std::vector<std::string> leaders(found->topics->partition_cnt);
+  for (const auto& partition : std::span{found->topics->partitions, leaders.size()}) {
+    for (const auto& broker : std::span(found->brokers, found->broker_cnt)) {
+      if (broker.id != partition.leader || std::cmp_greater_equal(partition.id, leaders.size()))
+        continue;
+      leaders.at(partition.id) = fmt::format("{}:{}", broker.host, broker.port);
+    }
+  }
+  return leaders;
 }
 
 std::optional<bool> Topic::is_compacted() const {

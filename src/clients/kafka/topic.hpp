@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/time.hpp"
 
@@ -24,6 +25,9 @@ struct Place {
   std::string url;
   /// A file of librdkafka's properties, or empty.
   std::string properties;
+
+  /// Throws Error if the URL has another form.
+  std::string topic() const;
 };
 
 /// A connection to the brokers of one topic. Any thread may use it.
@@ -39,8 +43,9 @@ class Topic {
   rd_kafka_t* client() const { return client_.get(); }
   rd_kafka_topic_t* handle() const { return handle_.get(); }
 
-  /// Throws Error if no broker answers within `patience`, or there is no such topic.
-  std::int32_t count_partitions(Duration patience) const;
+  /// The address of each partition's leader, or empty text. Throws Error if no broker answers
+  /// within `patience`, or there is no such topic.
+  std::vector<std::string> find_leaders(Duration patience) const;
 
   /// Asks the brokers once. Nothing, with a warning, if they do not say.
   std::optional<bool> is_compacted() const;

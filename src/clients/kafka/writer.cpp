@@ -16,7 +16,7 @@ Writer::Writer(const Place& place)
               {"compression.type", "lz4"},
               {"message.max.bytes", "20000000"}},
              {}),
-      partitions_(topic_.count_partitions(10s)) {}
+      partitions_(static_cast<std::int32_t>(topic_.find_leaders(10s).size())) {}
 
 void Writer::write(std::string_view stream, std::string_view key, std::string_view value) {
   const std::int32_t partition = rd_kafka_msg_partitioner_murmur2(
