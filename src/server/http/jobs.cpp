@@ -270,7 +270,10 @@ Handle Jobs::send(wire::CatalogChange change, Members members, std::function<voi
     if (outcome.verdict() == wire::CatalogOutcome::CONFLICT) {
       must_pause = !repeat(members, drawn_in);
     } else {
-      for (const auto& [job, commit] : members) finish(job, answer_to(*job, commit, outcome));
+      for (const auto& [job, commit] : members) {
+        overtaken_at_.erase(job->call.value().key);
+        finish(job, answer_to(*job, commit, outcome));
+      }
     }
     if (next) next(must_pause);
   };

@@ -185,7 +185,7 @@ class Jobs {
   int pool_conflicts_ = 0;
   /// The end of the last long stall.
   Instant stalled_until_ = Instant::min();
-  /// When a request about each of these keys was last overtaken.
+  /// When a request about each of these keys was last overtaken, unless one has been made since.
   std::map<std::string, Instant> overtaken_at_;
 };
 

@@ -111,7 +111,8 @@ struct Desks {
         risk::add_write(change, "book/a", nullptr);
         break;
       default:
-        risk::hold("a", "book/a", quick.copy(), rig.world.machine("quick").wall_clock(), change);
+        risk::Holds(quick.copy(), rig.world.machine("quick").wall_clock(), "book/a")
+            .take("a", change);
     }
     make(change);
   }
@@ -172,6 +173,35 @@ INSTANTIATE_TEST_SUITE_P(Seed, LateTrades, sim::seeds(4));
 
 TEST(LateTradesSabotage, ABatchThatClaimsToHaveSeenAllIsCaught) {
   EXPECT_GE(count_wrong_verdicts(1, true), 6);
+}
+
+TEST(Holds, NeverHaveAllOfSeveralBatchesWait) {
+  Random random(1);
+  for (int round = 0; round < 500; ++round) {
+    Catalog catalog;
+    std::array<wire::Trades, 4> batches;
+    for (wire::Trades& own : batches) {
+      const std::uint64_t first = random.below(6);
+      for (int book = 0; book < 4; ++book)
+        own.add_books()->set_book(std::to_string((first + book) % 6));
+    }
+    const auto holds_of = [&](std::size_t at) {
+      return risk::Holds(catalog, {}, fmt::format("stream/{}", at), batches.at(at));
+    };
+    for (int turn = 0; turn < 10; ++turn) {
+      const std::size_t at = random.below(batches.size());
+      wire::CatalogChange change;
+      holds_of(at).take(batches.at(at).books(static_cast<int>(random.below(4))).book(), change);
+      catalog.apply(change, {});
+    }
+    bool may_any_go = false;
+    for (std::size_t at = 0; at < batches.size(); ++at) {
+      may_any_go |= std::ranges::none_of(batches.at(at).books(), [&](const auto& own) {
+        return holds_of(at).must_wait_for(own.book());
+      });
+    }
+    ASSERT_TRUE(may_any_go) << round;
+  }
 }
 
 TEST(Folds, HaveRoomHoweverFullTheRoomOfBooksIs) {

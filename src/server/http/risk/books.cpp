@@ -188,7 +188,7 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
       fence_late_batches(catalog(), registry_.now(), commit.change);
     }
   }
-  risk::release(call.id, call.key, catalog(), commit.change);
+  risk::Holds(catalog(), registry_.now(), call.key).release(call.id, commit.change);
   std::optional<risk::Traded> own;
   if (set != nullptr) own.emplace().add(risk::pack(risk::by_symbol(*set, books.aliases())));
   // Trades that the book's entry has taken in are left to that entry's revision.
@@ -205,7 +205,7 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
   commit.hold = [this, &books, call](std::uint64_t /*revision*/) {
     wire::CatalogChange change;
     if (call.preconditions.hold(books.revision_of(*books.head_of(call.id)))) {
-      risk::hold(call.id, call.key, catalog(), registry_.now(), change);
+      risk::Holds(catalog(), registry_.now(), call.key).take(call.id, change);
     }
     return change;
   };

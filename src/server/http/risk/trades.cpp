@@ -123,11 +123,14 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     }
     commit.things.push_back((body.trades.books_size() > kMostAuditedById ? given : own).book());
   }
+  const risk::Holds holds(catalog(), registry_.now(), call.key, *trades);
+  const auto is_held = [&](const auto& own) { return holds.must_wait_for(own.book()); };
+  if (std::ranges::any_of(trades->books(), is_held)) return Jobs::Wait{};
   if (wait) return std::move(*wait);
 
   for (wire::Trades::OfBook& own : *trades->mutable_books()) {
     pooled_[own.book()].add(own.positions());
-    risk::release(own.book(), call.key, catalog(), commit.change);
+    holds.release(own.book(), commit.change);
     if (format() < wire::kFormat8) own.clear_room();
   }
   if (format() < wire::kFormat8) catalog().require_unchanged(commit.change, risk::kBookAccessKey);
@@ -147,10 +150,11 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     return std::ranges::any_of(trades->books(), [&](auto& it) { return clashes(it, revision); });
   };
   commit.hold = [this, trades, key = call.key](std::uint64_t revision) {
+    const risk::Holds later(catalog(), registry_.now(), key, *trades);
     wire::CatalogChange change;
     for (const wire::Trades::OfBook& own : trades->books()) {
       if (change.writes_size() == kMostHeld) break;
-      if (clashes(own, revision)) risk::hold(own.book(), key, catalog(), registry_.now(), change);
+      if (clashes(own, revision)) later.take(own.book(), change);
     }
     return change;
   };
@@ -179,10 +183,7 @@ bool RiskApi::clashes(const wire::Trades::OfBook& trades, std::uint64_t revision
 std::optional<Jobs::Step> RiskApi::prepare(const Call& call, const risk::HeadPtr& head,
                                            wire::Trades::OfBook& trades) {
   risk::Books& books = service_.books();
-  if (risk::is_held_against(trades.book(), call.key, catalog(), registry_.now()) ||
-      books.traded_bytes(head->id()) > kMostUnfoldedOfOne) {
-    return Jobs::Wait{};
-  }
+  if (books.traded_bytes(head->id()) > kMostUnfoldedOfOne) return Jobs::Wait{};
   if (format() >= wire::kFormat8) {
     bool has_synonyms = false;
     risk::for_each_position(trades.positions(), [&](std::string_view symbol, double /*value*/) {

@@ -2,19 +2,36 @@
 // other trades then wait until it is made, or for a few seconds. Only liveness rests on this.
 #pragma once
 
+#include <cstdint>
 #include <string>
 
 #include "catalog/catalog.hpp"
+#include "comove/risk.pb.h"
 
 namespace comove::risk {
 
-/// `holder` is the key that the holder's request is about: the book's, or that of its stream.
-void hold(const std::string& id, const std::string& holder, const Catalog& catalog, UnixNanos now,
-          wire::CatalogChange& change);
-bool is_held_against(const std::string& id, const std::string& holder, const Catalog& catalog,
-                     UnixNanos now);
-/// Does nothing unless the hold is that holder's.
-void release(const std::string& id, const std::string& holder, const Catalog& catalog,
-             wire::CatalogChange& change);
+/// The holds in a copy of the catalog, as one request meets them. A batch yields to any change of
+/// a book itself, and to batches that have held a book for longer. So none wait for each other.
+class Holds {
+ public:
+  /// `holder` is the key that the request is about: the book's, or else the stream of `batch`.
+  Holds(const Catalog& catalog, UnixNanos now, std::string holder, const wire::Trades& batch = {});
+
+  bool must_wait_for(const std::string& id) const;
+  /// Has the change hold that book, unless it is held already or must be waited for.
+  void take(const std::string& id, wire::CatalogChange& change) const;
+  /// Does nothing unless the hold is this holder's.
+  void release(const std::string& id, wire::CatalogChange& change) const;
+
+ private:
+  /// Null unless one is in force.
+  const wire::CatalogEntry* hold_on(const std::string& id) const;
+
+  const Catalog& catalog_;
+  UnixNanos now_;
+  std::string holder_;
+  /// The revision of the batch's oldest hold.
+  std::uint64_t since_ = UINT64_MAX;
+};
 
 }  // namespace comove::risk
