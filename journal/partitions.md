@@ -13,6 +13,7 @@ That comparison goes by time alone: two folders that have one symbol's ticks for
 Across files that would need the rows of both at once. So `side=buy` and `side=sell` need `--ignore-column`, which the same table in one file does not.
 
 Keys of time are exempt, since a straggler may lie in the next day's folder. We first knew them by their parts, and so took `contract_month` and `update_type` for times. They are now a short list.
+We also first passed over a key that the files repeat as a column, but Polars writes all its partitions so.
 
 The readers were to shrink, and grew by about 1,200 lines: these rules, the [comparison of quotes](same-quotes.md) and the outputs were all missing, and replaced little.
 

@@ -29,7 +29,8 @@ A short overlap within a large input escapes the sample. So does a symbol that s
 | **The first row as written, with the time that it got** | Chosen. It shows any flag that moves times, such as `--date-order`. |
 | **Whether the times were local, and given a zone** | Chosen too. A loop that starts again comes to files that the bookmark is not of. |
 
-Two different zones alone prove nothing, since one line may carry Tokyo and then London. So an earlier file of a loop that is fed again with another zone, or another `--date`, still passes for new.
+Two different zones alone prove nothing, since one line may carry Tokyo and then London, and summer time moves a zone by an hour. So they must be further apart, and share a symbol.
+A file that is fed again with another `--date` passes for that day's.
 
 ## Cost
 

@@ -6,6 +6,6 @@
 
 **Fix.** The bookmark also says [how the first row got its time](../same-quotes.md#the-same-rows-at-other-times). `feed` refuses an input that the floor would reach, had the last one been read with the same flags.
 
-**Tests.** `test_a_file_is_not_stored_again_hours_later` and the two after it, in `tests/e2e/test_overlapping_files.py`.
+**Tests.** `test_a_file_is_not_stored_again_hours_later` and the three after it, in `tests/e2e/test_overlapping_files.py`.
 
-**Cost.** Up to 50 bytes in a bookmark. A line that goes from local times in UTC to local times in a western zone within hours is asked once.
+**Cost.** About 60 bytes in a bookmark. A line that goes from local times in UTC to local times in a western zone within hours is asked once.

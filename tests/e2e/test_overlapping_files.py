@@ -67,13 +67,21 @@ def test_a_file_is_not_stored_again_hours_later(cluster, tmp_path, before, after
     assert stored(cluster) == 15
 
 
-def test_an_earlier_file_is_not_stored_again_with_its_zone(cluster, tmp_path):
+@pytest.mark.parametrize("before", [[], ["--zone", "Europe/Paris"]])
+def test_an_earlier_file_is_not_stored_again_with_its_zone(cluster, tmp_path, before):
     files = [save(tmp_path, {f"{n}.csv": local_rows(10 * n, 10 * n + 10)}) for n in range(3)]
     for file in files[:2]:
-        cluster.run("feed", file)
+        cluster.run("feed", file, *before)
     done = [cluster.run("feed", file, "--zone", "America/New_York", check=False) for file in files]
     assert [each.returncode for each in done] == [1, 1, 0]
     assert stored(cluster) == 30
+
+
+def test_one_line_may_carry_two_markets_in_turn(cluster, tmp_path):
+    for symbol, zone in ("A", "Asia/Tokyo"), ("B", "Europe/London"):
+        file = save(tmp_path, {"q.csv": local_rows(0, 10).replace(",A,", f",{symbol},")})
+        cluster.run("feed", file, "--zone", zone)
+    assert stored(cluster) == 20
 
 
 def test_a_file_is_not_stored_again_months_later(cluster, tmp_path):

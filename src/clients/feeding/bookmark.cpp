@@ -23,7 +23,7 @@ constexpr std::string_view kAside = "\nafter ";
 /// So that a bookmark always fits in a cursor, with room for an aside.
 constexpr std::size_t kMaxStretches = 100;
 constexpr std::size_t kMaxOpen = 32;
-constexpr std::size_t kListBytes = 3500;
+constexpr std::size_t kListBytes = 3450;
 
 std::int64_t read_number(std::istream& words) {
   std::int64_t value = 0;
@@ -60,8 +60,8 @@ std::vector<std::uint32_t> parse_missed(std::string_view cursor) {
 
 std::string first_row_note(const std::optional<FirstRow>& row) {
   if (!row) return "";
-  return fmt::format("{}{} {} {} {:x}", kFirstRow, count(row->time), static_cast<int>(row->clock),
-                     row->offset.count(), row->hash);
+  return fmt::format("{}{} {} {} {:x} {}", kFirstRow, count(row->time),
+                     static_cast<int>(row->clock), row->offset.count(), row->hash, row->symbol);
 }
 
 std::optional<FirstRow> parse_first_row(std::string_view cursor) {
@@ -74,6 +74,7 @@ std::optional<FirstRow> parse_first_row(std::string_view cursor) {
   row.offset = std::chrono::seconds{read_number(words)};
   const bool is_sound =
       words >> row.hash && row.time >= UnixNanos{} && row.offset > -24h && row.offset < 24h;
+  std::getline(words.ignore(), row.symbol);
   return is_sound ? std::optional{row} : std::nullopt;
 }
 
@@ -131,12 +132,14 @@ bool Bookmark::covers_the_same(const Bookmark& other) const {
          (digest == other.digest || (is_loose && (loose_digest & known) == other.loose_digest));
 }
 
-Duration Bookmark::moved_by(const FirstRow& other) const {
+Duration Bookmark::moved_by(const FirstRow& other, std::span<const std::string> symbols) const {
   if (!first_row) return 0s;
   if (first_row->hash == other.hash) return other.time - first_row->time;
-  const bool are_local =
-      first_row->clock != FirstRow::kOwnZone && other.clock != FirstRow::kOwnZone;
-  return are_local && first_row->clock != other.clock ? first_row->offset - other.offset : 0s;
+  if (first_row->clock == FirstRow::kOwnZone || other.clock == FirstRow::kOwnZone) return 0s;
+  // Two zones may well be those of two markets, and an hour that of summer time.
+  const Duration moved = first_row->offset - other.offset;
+  const bool is_corrected = moved > 1h && std::ranges::count(symbols, first_row->symbol) != 0;
+  return first_row->clock != other.clock || is_corrected ? moved : 0s;
 }
 
 std::string to_cursor(const Bookmark& bookmark) {

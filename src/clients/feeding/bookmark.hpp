@@ -91,9 +91,10 @@ struct Bookmark {
 
   bool is_sorted() const { return loose_opening != 0; }
   bool covers_the_same(const Bookmark& other) const;
-  /// How much later an input with that first row would put this source's rows: if it starts with
-  /// the same row, or if just one of the two was told the zone of its times. Otherwise 0.
-  Duration moved_by(const FirstRow& other) const;
+  /// How much later an input with that first row, and these symbols near its start, would put this
+  /// source's rows: if it starts with the same row, or has local times in another zone. Otherwise
+  /// 0.
+  Duration moved_by(const FirstRow& other, std::span<const std::string> symbols) const;
 };
 
 std::string to_cursor(const Bookmark& bookmark);

@@ -407,7 +407,7 @@ void Pacer::refuse_if_moved(const Bookmark& stored) {
   const UnixNanos floor = line_floor();
   const auto own = schedule_.report ? schedule_.report().first_row : std::nullopt;
   if (!own || floor == UnixNanos::min()) return;
-  Duration moved = stored.moved_by(*own);
+  Duration moved = stored.moved_by(*own, source_.symbols());
   if (!stored.first_row) {
     open_keeper(stored.delay.value_or(0s) + own->offset);
     if (keeper_.opens_as(stored)) moved = -own->offset;

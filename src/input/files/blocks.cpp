@@ -95,19 +95,7 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   if (types != nullptr) options.separator = ',';
   auto header = find_header(name, start, options);
   if (!header) {
-    // A folder or an archive often holds a README, checksums or a list of names beside its data.
-    const std::string why = fmt::format("{}: {}", name, why_no_header(name, start, options));
-    const bool is_split_list = lists_splits(name, start, options);
-    if (!input_.is_member() || has_rows_of_prices(start, options, types && !is_split_list)) {
-      throw Error("{}", why);
-    }
-    if (options.jumps != JumpRule::kKeep && options.prices != PriceKind::kAdjusted &&
-        options.splits.empty() && is_split_list) {
-      split_list_ = name;
-    }
-    check_split_list();
-    file_ended_ = true;
-    report_.skip(Skip::kFile, 1, why);
+    pass_over(start, options);
     return std::nullopt;
   }
   if (types != nullptr) header->types = *types;
@@ -134,6 +122,25 @@ std::optional<Block> BlockReader::open_file(std::string& buffer) {
   }
   judge_last_row(buffer);
   return Block{layout_, std::move(buffer), lines, file_ended_};
+}
+
+/// A folder or an archive often holds a README, checksums or a list of names beside its data.
+void BlockReader::pass_over(std::string_view start, const ReadOptions& options) {
+  const std::string& name = input_.name();
+  const bool is_table = input_.types() != nullptr;
+  const std::string why = fmt::format("{}: {}", name, why_no_header(name, start, options));
+  const bool is_split_list = lists_splits(name, start, options);
+  if (!input_.is_member() || has_rows_of_prices(start, options, is_table && !is_split_list)) {
+    throw Error("{}{}", why,
+                input_.is_member() && is_table ? ", or move it away if it holds no quotes" : "");
+  }
+  if (options.jumps != JumpRule::kKeep && options.prices != PriceKind::kAdjusted &&
+      options.splits.empty() && is_split_list) {
+    split_list_ = name;
+  }
+  check_split_list();
+  file_ended_ = true;
+  report_.skip(Skip::kFile, 1, why);
 }
 
 void BlockReader::pass_lines(std::string& text, std::uint64_t lines) {

@@ -39,6 +39,8 @@ class BlockReader {
 
  private:
   std::optional<Block> open_file(std::string& buffer);
+  /// Skips a file that has no headings, or throws Error if it may hold what must be read.
+  void pass_over(std::string_view start, const ReadOptions& options);
   void check_split_list() const;
   ReadOptions open_lobster(const std::string& book);
   std::shared_ptr<const Symbology> symbology_beside(const std::string& file);

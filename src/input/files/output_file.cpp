@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstring>
 #include <random>
+#include <tuple>
 
 #include "base/error.hpp"
 
@@ -85,6 +86,7 @@ void OutputFile::write(std::string_view bytes) const {
 void OutputFile::publish() {
   if (draft_.empty()) return;
   if (struct stat earlier{}; stat(target_.c_str(), &earlier) == 0) {
+    std::ignore = fchown(descriptor_, earlier.st_uid, earlier.st_gid);  // Not every user may.
     check(fchmod(descriptor_, earlier.st_mode & ACCESSPERMS) == 0);
   }
   check(fsync(descriptor_) == 0 && rename(draft_.c_str(), target_.c_str()) == 0);

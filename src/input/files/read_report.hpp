@@ -55,6 +55,7 @@ struct FirstRow {
   Clock clock = kOwnZone;
   /// That of the given zone, at that time.
   std::chrono::seconds offset{};
+  std::string symbol;
 };
 
 /// What was read and what was left out.

@@ -108,6 +108,15 @@ TEST_F(Paths, FoldersThatHaveOneSymbolForTheSameTimeNeedAChoice) {
   }
 }
 
+TEST_F(Paths, TheyDoSoIfTheirFilesRepeatTheKey) {
+  for (const std::string market : {"spot", "future"}) {
+    write("table/market=" + market + "/0.csv",
+          fmt::format("ts,symbol,price,market\n1739284200,A,{0},{1}\n1739284201,A,{0},{1}\n",
+                      100 + market.size(), market));
+  }
+  EXPECT_THAT(error_of(folder / "table"), HasSubstr("their folders differ"));
+}
+
 TEST_F(Paths, FoldersOfTimesOrOfOtherSymbolsNeedNone) {
   write("table/sector=oil/date=1/symbol=A/part-0.csv", ticks(100));
   write("table/sector=oil/date=2/symbol=A/part-0.csv", ticks(101, 1));

@@ -243,7 +243,7 @@ void refuse_rows_of_times(const Header& header) {
 }
 
 /// Adds a column for each folder above the file that a flag names, or that a long table would read.
-/// Returns the other folders, but for those of times and of columns that the file has itself.
+/// A file may have that column already. Returns the other folders, but for those of times.
 std::vector<Partition> add_folders(Header& header, std::string_view file,
                                    const ReadOptions& given) {
   std::vector<Partition> folders = partitions_of(file);
@@ -251,8 +251,8 @@ std::vector<Partition> add_folders(Header& header, std::string_view file,
   const auto add_if = [&](const auto& is_read) {
     std::erase_if(folders, [&](const Partition& folder) {
       const auto is_same = [&](const std::string& heading) { return folder.is_headed(heading); };
-      if (std::ranges::any_of(header.headings, is_same)) return true;
       if (!is_read(folder, heading_key(folder.key))) return folder.is_of_time();
+      if (std::ranges::any_of(header.headings, is_same)) return true;
       header.headings.push_back(folder.key);
       header.keys.push_back(heading_key(folder.key));
       if (!header.fields.empty()) header.fields.emplace_back();

@@ -415,7 +415,8 @@ class BatchParser {
   FirstRow describe_row(const Quote& quote) const {
     const TimeEvidence& seen = times_.seen();
     const auto day = seen.took_day ? layout_.time_style.day : std::nullopt;
-    FirstRow row{.time = quote.time};
+    FirstRow row{.time = quote.time,
+                 .symbol = std::string{batch_.listings[index(quote.symbol)].symbol()}};
     for (const unsigned char byte : fmt::format(
              "{}\n{} {}\n{}\n{} {}", cells_[layout_.time],
              layout_.date ? cells_[*layout_.date] : "", day ? day->time_since_epoch().count() : 0,
