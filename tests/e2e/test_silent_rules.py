@@ -11,7 +11,7 @@ import pytest
 
 from support import LocalCluster, comove, json_lines, wait_for
 from support.api import ask, get
-from support.made_market import START, names_of, noise, prices_of, write_quotes
+from support.made_market import START, link, names_of, noise, prices_of, write_quotes
 
 DAY = 86_400
 LOSING = {"when": "pnl", "deviations": 8, "steps": 1}
@@ -124,3 +124,22 @@ def test_a_publisher_that_has_just_started_does_not_go_by_the_window(tmp_path):
         alerts = wait_for(lambda: [it for it in get(cluster, "/v1/alerts")["alerts"]
                                    if it["kind"] == "pnl"])
         assert alerts[0]["usual_days"] == 2
+
+
+def test_a_break_up_is_told_by_a_rule_that_never_saw_its_group(tmp_path):
+    returns = noise(600, 30)
+    link(returns, slice(0, 12), 0.95, until=200)
+    prices = prices_of(returns)
+    quotes = write_quotes(tmp_path / "quotes.csv", prices)
+    flags = "--window", 60, "--min-moves", 5, "--trading-time"
+    events = json_lines(comove("replay", quotes, "--events", "--json", *flags).stdout)
+    (cut,) = [it["version"] - 6 for it in events if it["kind"] == "broke_up"]
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1, *flags) as cluster:
+        cluster.run("feed", write_quotes(tmp_path / "past.csv", prices.loc[:cut - 1]))
+        rule = {"when": "event", "events": ["broke_up"], "symbols": ["S009"]}
+        assert wait_for(lambda: ask(cluster, "PUT", "/v1/rules/mine", rule)[0] == 201)
+        live = write_quotes(tmp_path / "live.csv", prices.loc[cut:])
+        cluster.spawn("feed", live, "--live-from", cut)
+        (alert,) = wait_for(lambda: [it for it in get(cluster, "/v1/alerts")["alerts"]
+                                     if it["kind"] == "broke_up"])
+        assert alert["members"] == names_of(12)

@@ -174,6 +174,39 @@ TEST(Shards, WaitForTheBooksThatANewHolderIsSlowToRead) {
   EXPECT_THAT(first_versions, Each(testing::Pair(testing::_, first_versions.begin()->second)));
 }
 
+TEST(RulesOnEachBook, BeyondTheRoomOfAShardAreInterruptedUntilThereIsSome) {
+  RiskFirm firm(1);
+  firm.world.run_for(1s);
+  Env* env = nullptr;
+  firm.world.machine("checker").boot([&](Env& own) {
+    env = &own;
+    return std::make_shared<int>();
+  });
+  firm.world.run_for(1s);
+  risk::Rules rules;
+  risk::ShardRules listed(*env, firm.catalog(), rules, firm.services[0]->books());
+  const std::size_t shard = risk::shard_of("alpha");
+  listed.list(risk::ShardSet{}.set(shard), {});
+  wire::CatalogEntry entry = *firm.catalog().find(risk::kRulePrefix + "0");
+  auto terms = risk::value_in<wire::Rule>(&entry);
+  terms.clear_book();
+  entry.set_value(terms.SerializeAsString());
+  const auto write = [&](std::size_t number, const wire::CatalogEntry* value) {
+    rules.take(risk::kRulePrefix + std::to_string(number), value, {});
+    listed.take(std::to_string(number));
+  };
+  const auto surplus = [&] {
+    return std::ranges::count_if(listed.of(shard).at("default") | std::views::values,
+                                 &risk::Rule::is_surplus);
+  };
+  for (std::size_t at = 0; at < risk::ShardRules::kMostPartsInShard + 2; ++at) write(at, &entry);
+  EXPECT_EQ(surplus(), 2);
+  for (std::size_t at = 0; at < 3; ++at) write(at, nullptr);
+  listed.review({}, {});
+  EXPECT_EQ(surplus(), 0);
+  firm.world.machine("checker").kill();
+}
+
 TEST(RulesOnEachBook, FireOnceForEachThatIsSharedWhoeverChecksIt) {
   RiskFirm firm(1);
   const auto put = [&](const std::string& id, const std::vector<std::string>& shares) {
