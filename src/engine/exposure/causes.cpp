@@ -19,6 +19,12 @@ bool carries(const Breach& breach, const Cause& cause) {
   return 2 * common >= std::min<std::size_t>(cause.names_size(), breach.members.size());
 }
 
+void keep_fewest_names(wire::RuleState& state) {
+  for (Cause& cause : *state.mutable_causes()) {
+    cause.mutable_names()->Truncate(std::min(cause.names_size(), kFewestNames));
+  }
+}
+
 }  // namespace
 
 std::vector<Ending> rearm(wire::RuleState& state, std::int64_t version, std::int64_t step_s) {
@@ -65,9 +71,7 @@ News note_breaches(wire::RuleState& state, std::span<const Breach> breaches, std
     news.places.push_back(at);
   }
   if (state.causes().empty() || state.ByteSizeLong() <= most_bytes) return news;
-  for (Cause& cause : *state.mutable_causes()) {
-    cause.mutable_names()->Truncate(std::min(cause.names_size(), kFewestNames));
-  }
+  keep_fewest_names(state);
   for (std::size_t bytes = state.ByteSizeLong(); bytes > most_bytes && !news.places.empty();) {
     bytes -= state.causes().rbegin()->ByteSizeLong();
     state.mutable_causes()->RemoveLast();
@@ -75,6 +79,20 @@ News note_breaches(wire::RuleState& state, std::span<const Breach> breaches, std
     news.is_cut = true;
   }
   return news;
+}
+
+bool shrink(wire::RuleState& state, std::size_t most_bytes) {
+  const std::size_t before = state.ByteSizeLong();
+  if (before / 3 * 2 <= most_bytes) return false;
+  keep_fewest_names(state);
+  auto& causes = *state.mutable_causes();
+  std::size_t bytes = state.ByteSizeLong();
+  for (int at = causes.size() - 1; at > 0 && bytes > most_bytes; --at) {
+    if (causes[at].since() != causes[at - 1].since()) continue;
+    bytes -= causes[at].ByteSizeLong();
+    causes.DeleteSubrange(at, 1);
+  }
+  return bytes < before;
 }
 
 }  // namespace comove::risk

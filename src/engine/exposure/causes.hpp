@@ -45,4 +45,8 @@ struct News {
 News note_breaches(wire::RuleState& state, std::span<const Breach> breaches, std::int64_t version,
                    std::size_t most_bytes);
 
+/// Cuts a state that was written with more room to about `most_bytes`, if it is far over that. Each
+/// alert keeps a cause, and so its end. Returns whether it has changed.
+bool shrink(wire::RuleState& state, std::size_t most_bytes);
+
 }  // namespace comove::risk

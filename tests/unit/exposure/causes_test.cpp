@@ -38,6 +38,12 @@ TEST(Causes, KeepFewerNamesToFitAndThenLeaveTheLeastImportantForLater) {
   EXPECT_EQ(more.places.at(0), 10);
   EXPECT_LE(state.ByteSizeLong(), kBytes + kBytes / 10);
   EXPECT_EQ(note(state, breaches, 102).size(), 90 - more.places.size());
+
+  EXPECT_TRUE(shrink(state, kBytes));
+  EXPECT_LE(state.ByteSizeLong(), kBytes + kBytes / 10);
+  EXPECT_FALSE(shrink(state, kBytes));
+  note(state, {}, 103);
+  EXPECT_THAT(rearm(state, 1000, 1), testing::SizeIs(3)) << "each alert still has its end";
 }
 
 TEST(Causes, GoOnUnderAnotherIdWithHalfOfTheirNames) {

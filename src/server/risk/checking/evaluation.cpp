@@ -44,12 +44,13 @@ Evaluation::View& Evaluation::view_of(const std::string& id) {
   return found != views_.end() ? found->second : views_[id] = {start_, env_.now()};
 }
 
-Evaluation::Subject Evaluation::subject_of(View& view,
-                                           const Rules::OfView::value_type& rule) const {
+Evaluation::Subject Evaluation::subject_of(View& view, const Rules::OfView::value_type& rule) {
   Memory& memory = view.memories[rule.first];
   wire::RuleState& state = memory.state;
   if (state.rule() != rule.second.revision) {
     memory = {state_of(sources_.catalog, rule.first, rule.second.revision)};
+    // A catalog that is over its budget takes no change that adds to it.
+    if (shrink(state, limits_.bytes_for(rule.first))) add({rule.first, state});
   }
   // A part's may be of an earlier book of that name, or of an earlier share.
   if (state.version() != 0 && state.version() <= count(rule.second.after) && is_part(rule.first)) {

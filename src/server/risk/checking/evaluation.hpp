@@ -17,6 +17,7 @@
 #include "risk/books/book_past.hpp"
 #include "risk/books/books.hpp"
 #include "risk/checking/live_market.hpp"
+#include "risk/checking/shard_of.hpp"
 
 namespace comove::risk {
 
@@ -61,6 +62,10 @@ class Evaluation {
     /// For a state.
     std::size_t rule_bytes = SIZE_MAX;
     std::size_t part_bytes = SIZE_MAX;
+
+    std::size_t bytes_for(std::string_view id) const {
+      return is_part(id) ? part_bytes : rule_bytes;
+    }
   };
 
   /// A rule's new state, and the alerts that go with it. They have no ids yet.
@@ -171,7 +176,7 @@ class Evaluation {
   }
   bool is_own(const Rule& rule) const { return !is_own_ || is_own_(rule.terms.owner()); }
   View& view_of(const std::string& id);
-  Subject subject_of(View& view, const Rules::OfView::value_type& rule) const;
+  Subject subject_of(View& view, const Rules::OfView::value_type& rule);
   /// The view's oldest result that has not been checked, or null.
   const LiveMarket::Arrival* next_of(const std::string& id, const View& view) const;
   bool is_silent(const std::string& id, const View& view) const;

@@ -124,7 +124,7 @@ std::optional<Verdict> Evaluation::judge(const Subject& subject, const Rights& r
   }
 
   if (view.checker.needs_start(terms)) start_books(subject, version);
-  view.checker.limit_states(is_part(id) ? limits_.part_bytes : limits_.rule_bytes);
+  view.checker.limit_states(limits_.bytes_for(id));
   Verdict verdict = view.checker.check(terms, rule.watched, book, memory.state);
   // The same holds for the ends that fell due in the log that was lost.
   std::erase_if(verdict.alerts, [&](const wire::Alert& alert) {
