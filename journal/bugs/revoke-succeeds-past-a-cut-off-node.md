@@ -6,7 +6,7 @@
 
 **Cause.** The command returned once the main log had the change.
 
-**Fix.** It now shows every gateway and publisher a session without rights that the change has ended, until each refuses it or turns out not to be running. It fails with the names of the others. Nodes of 0.8.0 answer that too. Refusing every named token at a cut-off site was rejected: a site exists to take quotes while it is cut off.
+**Fix.** It now shows every gateway and publisher a session that the change has ended, until each refuses it or turns out not to be running. It fails with the names of the others. Nodes of 0.8.0 answer that too. The first try asked publishers at their nodes' ports, which know no users. Refusing every named token at a cut-off site was rejected: a site exists to take quotes while it is cut off.
 
 **Tests.** `test_revoke_fails_while_a_node_may_not_have_heard` in `tests/operations/test_shared_past.py`.
 

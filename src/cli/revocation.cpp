@@ -6,6 +6,7 @@
 #include <system_error>
 #include <utility>
 
+#include "cli/publishers.hpp"
 #include "monitoring/survey.hpp"
 #include "users/registry.hpp"
 
@@ -32,6 +33,15 @@ bool refuses(const NodeReport& report) {
          report.status.detail().ends_with(refusal_of(users::Action::kAskStatus));
 }
 
+/// A publisher knows users only at its HTTP port.
+bool refuses_screens(const Cluster& cluster, const NodeSpec& publisher, const std::string& ticket) {
+  Cluster alone = cluster;
+  alone.nodes = {publisher};
+  const Publishers::Answer answer = Publishers(alone).ask_once(
+      {.path = "/v1/destinations", .headers = {{"Authorization", "Bearer " + ticket}}});
+  return answer.status == 401;
+}
+
 /// A node that starts takes no named token or session until it has caught up with the log.
 bool is_stopped(const NodeReport& report) {
   return report.status.state() == "down" &&
@@ -47,12 +57,18 @@ std::vector<std::string> find_unaware_nodes(SystemEnv& env, const Cluster& clust
     return node.role != RoleKind::kGateway && node.role != RoleKind::kPublisher;
   });
   const users::Keyring keys(cluster);
+  const std::string ticket = keys.ticket(ended);
   Cluster refusing = unaware;
   refusing.nodes.clear();
   for (const Instant end = env.now() + 2 * users::Registry::kLeaseLength;;) {
     std::vector<NodeSpec> rest;
-    for (const NodeReport& report : show(env, unaware, keys.ticket(ended))) {
-      if (!is_stopped(report)) (refuses(report) ? refusing.nodes : rest).push_back(*report.spec);
+    for (const NodeReport& report : show(env, unaware, ticket)) {
+      const NodeSpec& node = *report.spec;
+      const bool has_heard =
+          node.role == RoleKind::kGateway
+              ? refuses(report)
+              : report.status.state() == "refused" && refuses_screens(cluster, node, ticket);
+      if (!is_stopped(report)) (has_heard ? refusing.nodes : rest).push_back(node);
     }
     unaware.nodes = std::move(rest);
     if (unaware.nodes.empty() || env.now() > end) break;

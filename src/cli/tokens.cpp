@@ -128,8 +128,10 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   const std::string user = options.full_user();
   std::vector<users::Caller> holders = users::named_tokens(session.copy(), now);
   for (const users::Caller& held : users::held_tokens(session.copy(), now)) holders.push_back(held);
-  // A session that this change ends, and that has no right.
-  users::Caller probe{.name = user.empty() ? "token:" + options.name : user, .session = "revoke"};
+  // A session that this change ends.
+  users::Caller probe{.name = user.empty() ? "token:" + options.name : user,
+                      .rights = {users::Right::kRead},
+                      .session = "revoke"};
   for (const users::Caller& holder : holders) {
     if (holder.token != options.name && holder.name != user) continue;
     if (user.empty()) probe.token = holder.token;

@@ -187,7 +187,7 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
       fence_late_batches(catalog(), registry_.now(), commit.change);
     }
   }
-  risk::release(call.id, call.key, catalog(), commit.change);
+  risk::Holds(catalog(), registry_.now(), call.key).release(call.id, commit.change);
   std::optional<risk::Traded> own;
   if (set != nullptr) own.emplace().add(risk::pack(risk::by_symbol(*set, books.aliases())));
   // Trades that the book's entry has taken in are left to that entry's revision.
@@ -204,7 +204,7 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
   commit.hold = [this, &books, call](std::uint64_t /*revision*/) {
     wire::CatalogChange change;
     if (call.preconditions.hold(books.revision_of(*books.head_of(call.id)))) {
-      risk::hold(call.id, call.key, catalog(), registry_.now(), change);
+      risk::Holds(catalog(), registry_.now(), call.key).take(call.id, change);
     }
     return change;
   };
@@ -212,7 +212,8 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
 
 void RiskApi::gather(const Asker& asker, Version version,
                      const std::function<bool(const risk::BookHead&)>& filter,
-                     const std::function<Step(std::vector<RevisionPtr>, json::array)>& then) {
+                     const std::function<Step(std::vector<RevisionPtr>, json::array)>& then,
+                     const std::function<void(const RevisionPtr&)>& each) {
   struct Gathering {
     std::vector<risk::HeadPtr> heads;
     std::vector<RevisionPtr> found;
@@ -234,6 +235,7 @@ void RiskApi::gather(const Asker& asker, Version version,
                         [&all = heads](std::size_t at) { return all[at]->entry.attached_in(); });
     }
     if (heads.empty()) return then({}, {});
+    if (awaits_instruments()) return Jobs::Wait{};
     std::vector<std::size_t> coming;
     std::size_t work = 0;
     const std::size_t slice = service_.is_checking() ? kPositionsBesideRules : kPositionsInASlice;
@@ -241,12 +243,11 @@ void RiskApi::gather(const Asker& asker, Version version,
       const auto [revision, is_coming] = books.shown_to(who, heads[open.back()], version);
       if (is_coming) coming.push_back(open.back());
       found[open.back()] = revision;
+      if (revision && each) each(revision);
       work += revision ? revision->positions.size() : kComingWeight;
     }
     open.insert(open.end(), coming.rbegin(), coming.rend());
-    if (!open.empty() || awaits_instruments()) {
-      return Jobs::Wait{.is_pause = work >= slice};
-    }
+    if (!open.empty()) return Jobs::Wait{.is_pause = work >= slice};
     json::array unread;
     for (std::size_t at = 0; at < heads.size(); ++at) {
       // It may have been unshared while others were being read.
@@ -265,16 +266,20 @@ void RiskApi::gather(const Asker& asker, Version version,
 void RiskApi::list_books(const Target& target, const Asker& asker) {
   const users::Caller& who = asker.who;
   const bool only_own = target.choice("mine", "false", "true");
+  const auto texts = std::make_shared<absl::flat_hash_map<const risk::Revision*, std::string>>();
   gather(
       asker, Version::max(),
       [=](const risk::BookHead& head) { return !only_own || head.book.owner() == who.name; },
-      [=, this](const std::vector<RevisionPtr>& books, json::array unread) {
-        json::object fields;
-        fields["books"] = screen::array_of(books, [&](const RevisionPtr& book) {
-          return describe(who, *book->head, book->positions, book->head->thing());
-        });
-        fields["lost"] = std::move(unread);
-        return json_response(screen::compact(fields));
+      [=](const std::vector<RevisionPtr>& books, json::array unread) {
+        std::vector<std::string_view> own;
+        own.reserve(books.size());
+        for (const RevisionPtr& book : books) own.emplace_back(texts->at(book.get()));
+        return json_response(fmt::format(R"({{"books":[{}],"lost":{}}})", fmt::join(own, ","),
+                                         screen::compact(std::move(unread))));
+      },
+      [=, this](const RevisionPtr& book) {
+        (*texts)[book.get()] =
+            screen::compact(describe(who, *book->head, book->positions, book->head->thing()));
       });
 }
 
