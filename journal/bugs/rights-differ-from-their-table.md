@@ -6,7 +6,7 @@
 
 **Cause.** Every route asked for `read` first.
 
-**Fix.** Destinations ask for what each method needs. Nothing can be made without reading it, so `tokens create` refuses `create` without `read`, and the table says so.
+**Fix.** Destinations ask for what each method needs. Nothing can be made without reading it, so the table says that `create` needs `read`, and `tokens create` refuses a token that has only `create`.
 
 **Tests.** `test_each_right_allows_what_its_table_says` in `tests/operations/test_shared_past.py`.
 

@@ -74,8 +74,7 @@ users::Caller holder_of(const Options& options, UnixNanos now) {
                        .since = now,
                        .until = now + std::chrono::round<Duration>(options.days * 24h)};
   for (const std::string& right : options.rights) holder.rights.insert(users::parse_right(right));
-  if (holder.rights.contains(users::Right::kCreate) &&
-      !holder.rights.contains(users::Right::kRead)) {
+  if (holder.rights == users::Rights{users::Right::kCreate}) {
     throw Error("the right create allows nothing without read; give --rights read,create");
   }
   if (!holder.lines.empty() && !holder.rights.contains(users::Right::kFeed)) {
