@@ -6,7 +6,7 @@
 
 **Cause.** The bounds counted positions and passes, for all users together, and finished ones too. Nothing gave way, and nothing bounded the lane's queue.
 
-**Fix.** Accounts and passes are charged in bytes to the user who began them, and the ones used longest ago give way. The room is twice a day's sums for all books and a little more, so the largest permitted question fits. Passes take stretches in turn by user, and a short range never waits for a long one to end. Work goes on unasked for four times as long as its question has waited, so it outlasts a 503 but not a caller who hangs up at once. An answer goes to the lane only when that has little to do, so the request keeps its deadline until then. The 429 `gains` is gone.
+**Fix.** Accounts and passes are charged in bytes to the user who began them, and the ones used longest ago give way. The room is twice a day's sums for all books and a little more, so the largest permitted question fits. Passes take stretches in turn by user, and a short range never waits for a long one to end. Work goes on unasked for four times as long as its question has waited, so it outlasts a 503 but not a caller who hangs up at once. The lane has at most one large answer of each user, and the other requests keep their deadlines. At first the lane's bound was for all users together, and a small question still waited behind one user's queue: a client that only sends TLS's close_notify is not seen to have gone, so its requests last their 15 s. The 429 `gains` is gone.
 
 **Tests.** `GainRoom.BoundsEachUserAndAllAndRefusesNobody`, and `GainsAmidFaults` as before.
 

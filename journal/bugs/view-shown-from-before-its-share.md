@@ -6,8 +6,8 @@
 
 **Cause.** A new share was given the date of the view's definition.
 
-**Fix.** A new share takes the date of the entry that gives it. The log does not say when a share of 0.8.0 was given, so such a one counts from the latest date that it can have: the list's last change if it is older than that, and otherwise the view's last change of any kind.
+**Fix.** A new share takes the date of the entry that gives it. The log does not say when a share of 0.8.0 was given, so such a one counts from the latest date that it can have: the list's last change if it is older than that, and otherwise the view's last change of any kind. A group's `since` also told of the time before, and is now at least the reader's first version.
 
 **Tests.** `test_a_view_counts_from_its_share_and_not_from_its_list` in `tests/operations/test_shared_past.py`, and `ListShares.OfTheLastReleaseCountFromTheLatestDateThatTheyCanHave`.
 
-**Cost.** After the upgrade, a reader of a view that has changed since it was shared loses the history before that change. The owner keeps all of it.
+**Cost.** After the upgrade, a reader of a view that has changed since it was shared loses the history before that change. The owner keeps all of it. A reader's results are searched for `since`, and copied if it is too early. Answers about a shared view's past are no longer sent compressed.

@@ -1,11 +1,13 @@
 """How far back a share reaches, and what `tokens revoke` and the least rights allow."""
 
+import re
+
 import pytest
 
 from support.cluster import frozen, wait_for
 from support.planned import PlannedCluster
 from support.small_market import ENERGY, start_feed
-from support.users import ask, create_token, user
+from support.users import ask, create_token, open_stream, publishers, user
 from support.webhook import Webhook
 
 
@@ -69,7 +71,7 @@ def test_the_right_to_manage_keeps_the_date_of_a_share(people):
     assert before and gains(bob, "lent", query) == before
 
 
-def test_a_view_counts_from_its_share_and_not_from_its_list(people):
+def test_a_view_counts_from_its_share_and_not_from_its_list(cluster, people):
     ann, bob = people
 
     def results(ask_as, last):
@@ -83,6 +85,19 @@ def test_a_view_counts_from_its_share_and_not_from_its_list(people):
     shared = pass_versions(ann, 3)
     seen = wait_for(lambda: results(bob, shared))
     assert min(seen) > private
+    path = f"/v1/results/{max(seen)}?view=oil@user:ann"
+    (group,) = ann("GET", path)[1]["groups"]
+    assert group["since"] <= private
+    detail = f"/v1/results/{max(seen)}/groups/{group['id']}?view=oil@user:ann"
+    assert bob("GET", detail)[1]["since"] == bob("GET", path)[1]["groups"][0]["since"] == min(seen)
+    assert ann("GET", detail)[1]["since"] == group["since"]
+    rows = ask(cluster, "GET", path + "&format=csv", bob.token).body
+    assert f",{min(seen)}," in rows and f",{group['since']}," not in rows
+    streamed = b""
+    with open_stream(cluster, publishers(cluster)[0], bob.token, "?view=oil@user:ann") as stream:
+        while not (since := re.search(rb'"since":(\d+),', streamed)):
+            streamed += stream.recv(1 << 16)
+    assert int(since[1]) == min(seen)
     ann("PUT", "/v1/views/oil", {"symbols": ENERGY, "shares": ["manage:user:bob", "user:cy"]})
     assert min(results(bob, shared)) == min(seen)
 
@@ -100,7 +115,7 @@ def test_each_right_allows_what_its_table_says(cluster):
         assert status("PUT", "/v1/destinations/pager", operator, body) == 201
         assert status("PUT", "/v1/destinations/pager", feeder, body) == 403
     for path in "/v1/destinations", "/v1/destinations/pager":
-        assert [status("GET", path, it) for it in (operator, feeder, None)] == [200, 403, 401]
+        assert [status("GET", path, it) for it in (operator, feeder, None)] == [403, 403, 401]
     refused = cluster.run("tokens", "create", "maker", "--rights", "create", check=False)
     assert refused.returncode and "read" in refused.stderr
 

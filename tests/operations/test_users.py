@@ -66,7 +66,9 @@ def test_every_request_with_every_kind_of_credential(cluster):
             if ask(cluster, method, path).status == 405:
                 continue
             assert {ask(cluster, method, path, it).status for it in strangers} == {401}, path
-            assert ask(cluster, method, path, others).status == 403, path
+            operates = path == "/v1/destinations/1" and method in ("PUT", "DELETE")
+            expected = {"PUT": 400, "DELETE": 204}[method] if operates else 403
+            assert ask(cluster, method, path, others).status == expected, path
             for secret in (view, reader, tickets[view], tickets[reader]):
                 status = ask(cluster, method, path, secret).status
                 only_reads = method in ("GET", "HEAD") or path == "/v1/symbol-list"

@@ -22,15 +22,17 @@ std::string_view side_cell(const wire::Result& result, const wire::Group& group,
   return wire::is_falling(group, member) ? ",falling" : ",rising";
 }
 
-void add_rows(const wire::Result& result, const Names& names, bool has_sides, std::string& out) {
+void add_rows(const wire::Result& result, const Names& names, bool has_sides, Version first,
+              std::string& out) {
   const Instrument unnamed;
   int rank = 0;
   for (const wire::Group& group : result.groups()) {
     const std::string shared =
         fmt::format("{},{:%FT%T}Z,{},{},{},{},{},{:.4f},{:.2f}", result.version(),
                     fmt::gmtime(static_cast<std::time_t>(result.version())),
-                    text_cell(documents::name_of(result.view())), ++rank, group.id(), group.since(),
-                    wire::size_of(group), group.mean_correlation(), group.return_bp());
+                    text_cell(documents::name_of(result.view())), ++rank, group.id(),
+                    std::max(group.since(), count(first)), wire::size_of(group),
+                    group.mean_correlation(), group.return_bp());
     const std::string rests_on = group.rests_on() != 0 ? std::to_string(group.rests_on()) : "";
     const std::string usual = group.has_usual_correlation_e3()
                                   ? fmt::format("{:.3f}", group.usual_correlation_e3() / 1000.0)
@@ -50,7 +52,7 @@ void add_rows(const wire::Result& result, const Names& names, bool has_sides, st
 
 }  // namespace
 
-std::string results_csv(std::span<const wire::Result> results, const Names& names) {
+std::string results_csv(std::span<const wire::Result> results, const Names& names, Version first) {
   std::string out =
       "\xEF\xBB\xBF"
       "version,time,view,rank,group,since,size,mean_correlation,return_bp,symbol,name,sector,"
@@ -58,7 +60,7 @@ std::string results_csv(std::span<const wire::Result> results, const Names& name
   const bool has_sides = std::ranges::any_of(results, &wire::Result::residual);
   out += has_sides ? ",side\r\n" : "\r\n";
   for (const wire::Result& result : results) {
-    add_rows(result, names, has_sides, out);
+    add_rows(result, names, has_sides, first, out);
   }
   return out;
 }

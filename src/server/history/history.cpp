@@ -261,7 +261,7 @@ void History::result(const Subject& subject, Version version, Fallback fallback,
         }
         compute(query, [=, this] {
           return format == Format::kCsv
-                     ? results_csv(query->results, names_)
+                     ? results_csv(query->results, names_, subject.first_shown())
                      : screen::compact(documents::past_result(query->results.front()));
         });
       });
@@ -307,7 +307,8 @@ void History::results(const Range& range, Format format, Reply reply) {
     read_gaps(query, range, [=, this] {
       if (format == Format::kCsv) {
         *gaps = gaps_text(query->gaps);
-        return compute(query, [=, this] { return results_csv(query->results, names_); });
+        return compute(
+            query, [=, this] { return results_csv(query->results, names_, range.first_shown()); });
       }
       compute(query, [=] {
         if (!range.groups_first) keep_whole(query->results, query->gaps, range.step);

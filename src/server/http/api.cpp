@@ -1,4 +1,5 @@
 #include "http/api.hpp"
+#include "documents/shared_since.hpp"
 
 #include <algorithm>
 #include <boost/beast/websocket/rfc6455.hpp>
@@ -324,6 +325,14 @@ void Api::guard_answer(const Choice& choice, Caller& caller) {
     const bool holds = access_.registry().confirm(who);
     const std::optional<Views::Found> found = views_.find(who, choice.view);
     if (is_current && holds && found && found->hidden_until <= choice.hidden_until) {
+      if (choice.hidden_until != Version{} && publisher_.settings() != nullptr &&
+          response[Field::content_type].starts_with("application/json")) {
+        const std::chrono::seconds step = wire::step_of(*publisher_.settings());
+        const Version first = wire::floor_version(choice.hidden_until, step) + step;
+        if (auto own = documents::with_groups_since(response.body(), first)) {
+          response.body() = std::move(*own);
+        }
+      }
       return respond(std::move(response));
     }
     const bool is_unshared = is_current && holds && !found && !who.is_in_doubt;
@@ -332,6 +341,7 @@ void Api::guard_answer(const Choice& choice, Caller& caller) {
                                          "this publisher cannot tell whether you may still read "
                                          "this view; try again"));
   };
+  if (choice.hidden_until != Version{}) caller.takes_gzip = false;
   caller.respond = [this, judge, is_shared = choice.hidden_until != Version{}](Response response) {
     if (!is_shared) return judge(true, std::move(response));
     // The answer may hold results that came after the share was looked at.

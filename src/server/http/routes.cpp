@@ -51,7 +51,7 @@ constexpr auto kRoutes = std::to_array<RouteEntry>({
     {Route::kInbox, kRead, "/v1/inbox",
      "kind rule book view state from to lasts burst through grouped before limit"},
     {Route::kReport, kRead, "/v1/report", "day from to view format with_csv"},
-    {Route::kDestinations, kAnyRight, "/v1/destinations", ""},
+    {Route::kDestinations, kRead, "/v1/destinations", ""},
     {Route::kDestination, kAnyRight, "/v1/destinations/*", ""},
 });
 

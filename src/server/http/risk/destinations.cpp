@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "http/access.hpp"
 #include "http/risk/risk_api.hpp"
 #include "screen/json.hpp"
 
@@ -32,6 +33,7 @@ std::ptrdiff_t count_rules_to(const Catalog& catalog, const std::string& destina
 
 void RiskApi::handle_destination(const Request& request, const Call& call, const Asker& asker) {
   if (only_reads(request)) {
+    require(call.who, users::Action::kRead);
     return read(asker, [=, this] { return get_destinations(call.who, call.key); });
   }
   if (call.is_delete) {
@@ -60,10 +62,6 @@ void RiskApi::handle_destination(const Request& request, const Call& call, const
 
 Jobs::Step RiskApi::get_destinations(const users::Caller& who, const std::string& key) {
   const bool is_operator = users::may(who, users::Action::kOperate);
-  if (!is_operator && !users::may(who, users::Action::kRead)) {
-    if (users::cannot_tell(who, users::Action::kOperate)) return cut_off();
-    return error_response(Status::forbidden, std::string{refusal_of(users::Action::kRead)});
-  }
   json::object all;
   json::array& shown = all["destinations"].emplace_array();
   for (const auto& [own, entry] : catalog().starting_with(kDestinationPrefix)) {

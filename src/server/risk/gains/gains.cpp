@@ -22,10 +22,10 @@ constexpr std::ptrdiff_t kMostStretches = 4;
 
 constexpr Duration kTidyPeriod = 10s;
 constexpr Duration kRetryPause = 200ms;
-/// No more answers are handed to the lane while those that it has are about so many bytes of
-/// accounts, of one user or of all.
-constexpr std::size_t kMostWritingOfOne = 2 << 20;
-constexpr std::size_t kMostWriting = 32 << 20;
+/// A user's next answer waits while the lane has answers of theirs about so many bytes of accounts.
+/// One of that size also waits while it has so many users' such.
+constexpr std::size_t kHeavyWriting = 2 << 20;
+constexpr std::ptrdiff_t kMostHeavyWriters = 4;
 /// Work goes on unasked for so many times as long as its question has waited, within these bounds.
 /// So it outlasts an answer of "ask again", but not a caller who hangs up at once.
 constexpr int kCredit = 4;
@@ -78,14 +78,14 @@ Gains::Status Gains::ask(Question& question, Reader read, std::function<void()> 
   wake();
   const Instant wanted_until =
       now + std::clamp(kCredit * (now - *question.since), kLeastCredit, kMostCredit);
-  if (writing_.of(user) >= kMostWritingOfOne || !open_accounts(question, wanted_until)) {
+  if (writing_.of(user) >= kHeavyWriting || !open_accounts(question, wanted_until)) {
     return Status::kComing;
   }
 
   const auto rows = std::make_shared<std::vector<Row>>();
   std::vector<Entry*> used;
   Pass* pass = nullptr;
-  bool is_coming = writing_.of_all() >= kMostWriting;
+  bool is_coming = false;
   std::size_t bytes = 0;
   for (const Wanted& book : question.books) {
     Row& row = rows->emplace_back(Row{book.head, book.from});
@@ -105,7 +105,11 @@ Gains::Status Gains::ask(Question& question, Reader read, std::function<void()> 
     pass->wanted_until = std::max(pass->wanted_until, wanted_until);
     row.account = entry.account;
   }
-  if (is_coming) return Status::kComing;
+  const auto is_heavy = [](const auto& each) { return each.second >= kHeavyWriting; };
+  if (is_coming || (bytes >= kHeavyWriting &&
+                    std::ranges::count_if(writing_.by_user(), is_heavy) >= kMostHeavyWriters)) {
+    return Status::kComing;
+  }
 
   for (Entry* entry : used) entry->wanted_until = now;
   if (pass != nullptr && question.is_live) pass->keeps_up = true;

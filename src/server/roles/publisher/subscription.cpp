@@ -1,14 +1,33 @@
 #include "roles/publisher/subscription.hpp"
 
 #include <algorithm>
+#include <deque>
 #include <utility>
 
+#include "documents/shared_since.hpp"
 #include "screen/json.hpp"
 #include "wire/settings.hpp"
 #include "wire/versions.hpp"
 
 namespace comove::publisher {
 namespace {
+
+using Body = std::shared_ptr<const std::string>;
+
+/// Screens with the same share get one copy, which is then also compressed once.
+Body shown_since(const Body& body, Version first) {
+  constexpr std::size_t kMostKnown = 8;
+  using Key = std::pair<Body, Version>;
+  thread_local std::deque<std::pair<Key, Body>> known;
+  const auto found = std::ranges::find(known, Key{body, first}, &std::pair<Key, Body>::first);
+  if (found != known.end()) return found->second;
+  std::optional<std::string> own = documents::with_groups_since(*body, first);
+  if (known.size() == kMostKnown) known.pop_back();
+  return known
+      .emplace_front(Key{body, first},
+                     own ? std::make_shared<const std::string>(std::move(*own)) : body)
+      .second;
+}
 
 /// A screen that resumes waits for its past while the gateways answer, but no longer than results
 /// of a second are kept.
@@ -87,6 +106,10 @@ std::optional<Outgoing> Subscription::next(const Bulletin& bulletin, Instant now
   std::optional<Outgoing> message =
       wish_.watch ? list_news(bulletin, list.get(), moment) : notice(bulletin);
   if (!message && !wish_.watch) message = news(bulletin, moment);
+  if (message && message->body && readable_after_.value_or(Version{}) != Version{}) {
+    const std::chrono::seconds step = wire::step_of(*bulletin.settings);
+    message->body = shown_since(message->body, wire::floor_version(*readable_after_, step) + step);
+  }
   if (message && message->late) ++counts_->late_results;
   if (message && message->skip) ++counts_->skip_notices;
   if (message && wish_.is_tagged) {
