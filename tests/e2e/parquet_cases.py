@@ -171,7 +171,8 @@ def test_no_row_is_read_that_a_table_does_not_hold(tmp_path):
 def test_no_cell_makes_a_file_pass_for_binary(ids, tmp_path):
     ticks(10).to_parquet(tmp_path / "plain.parquet")
     (tmp_path / "table").mkdir()
-    pq.write_table(pa.table(ticks(10)).append_column("id", ids), tmp_path / "table/a.parquet")
+    pq.write_table(pa.table(ticks(10)).append_column("id", ids), tmp_path / "table/a.parquet",
+                   store_schema=ids.type == pa.string_view())
     assert read(tmp_path / "table") == read(tmp_path / "plain.parquet")
 
 
