@@ -32,6 +32,10 @@ A change that trades have voided writes `fence/hold/ID`. Publishers keep other t
 The change removes the hold, which otherwise lapses after 3 s. A caller with `Seen-Revision` gets the hold with its second 412, so that one stale request pauses nobody.
 Batches can now void each other, so a batch holds its contested books too, at its third conflict.
 
+A model that tested the first version found two faults in it. Four streams over the same books each held some and waited for the rest, until the holds lapsed: 16 batches each in 15 s.
+Now the batch with the oldest hold goes first, and they made about 70, where 0.8.0 made 600. And patches of single books starved a batch of 300 books, since any of them voids it.
+Such a batch now *claims* all its books in one entry, for which only new changes of single books wait. To compare a patch's positions, the leader would need each book's recent past.
+
 Each repeat after a conflict waits twice as long, from 4 ms to half a second, with jitter. In a pool, the batches that caused the conflict sit out, and the rest go next by themselves.
 At first they went with whatever had come meanwhile, so one user's endless clashes could have starved the others.
 

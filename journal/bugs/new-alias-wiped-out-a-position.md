@@ -10,9 +10,11 @@
 change `is_by_spelling`. Folds keep spellings as they are.
 
 Reading all old changes by spelling was the first plan. It would have doubled positions that 0.8.0 had rightly replaced under an alias. So in an unmarked change a symbol still ends its aliases,
-but an alias ends only itself: one can only have been stored before it was an alias. For a book of format 7 that held both spellings, nothing tells whether the alias or the change came first.
+but an alias ends only itself: one can only have been stored before it was an alias.
+That still lost a position in a book of format 7 that held both spellings, as a model that tested the fix showed. But an entry counts its positions. If that count has every spelling, its changes are read by spelling.
+Unmarked trades have no count. So gains over a trade from before format 8 take it to end the other spellings, as 0.8.0 did.
 
-**Tests.** `tests/e2e/test_new_aliases.py`: four histories, by batch and by patch, with their gains.
+**Tests.** `tests/e2e/test_new_aliases.py`: four histories, by batch and by patch, with their gains. `Aliases.*` in `tests/sim/gateway/late_trades_test.cpp` has entries of format 7.
 
 **Cost.** A trade in an instrument that has aliases needs its book's positions at the publisher, so the first may wait for a read of the log. The mark needs format 8.
 While publishers have different tables, one that lacks an alias keeps that spelling apart, until the instrument is next set at one that has it.

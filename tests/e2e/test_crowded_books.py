@@ -104,3 +104,31 @@ def test_batches_at_once_cannot_overfill_a_book(cluster):
         assert sorted(pool.map(send, range(6))) == [200, 200, 413, 413, 413, 413]
     assert len(held(cluster, "full")) == 50_000
     put(cluster, "full")
+
+
+def test_changes_of_single_books_do_not_starve_a_batch_of_many(cluster):
+    names = [f"many-{number}" for number in range(100)]
+    put(cluster, *names)
+    stop, made = threading.Event(), []
+
+    def patch(own):
+        for value in itertools.takewhile(lambda _: not stop.is_set(), itertools.count(1)):
+            path = f"/v1/books/{own[value % len(own)]}"
+            made.append(decided(cluster, "PATCH", path, {"positions": {"B": value}}, 1)[0])
+
+    def follow(value):
+        lines = "".join(f"{name},A,{value}\n" for name in names)
+        command = [cluster.binary, "books", "follow", "--cluster", cluster.file]
+        subprocess.run(command, input=lines, text=True, check=True, timeout=120)
+
+    with ThreadPoolExecutor(8) as pool:
+        patching = [pool.submit(patch, names[first::8]) for first in range(8)]
+        try:
+            wait_for(lambda: len(made) > 20)
+            for value in 1, 2, 3:
+                follow(value)
+        finally:
+            stop.set()
+        for each in patching:
+            each.result()
+    assert set(made) == {200} and all(held(cluster, name)["A"] == 3 for name in names)

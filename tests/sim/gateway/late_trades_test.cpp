@@ -204,6 +204,32 @@ TEST(Holds, NeverHaveAllOfSeveralBatchesWait) {
   }
 }
 
+/// A book of XOM.N, whose XOM is set in format 7 under `then`, and another position under `now`.
+risk::Values after_a_patch_of_format_7(const risk::Aliases& then, const risk::Aliases& now) {
+  const risk::Values first{{"XOM.N", 5}};
+  const wire::Positions base = risk::pack(first);
+  risk::HeadPtr head = risk::draft_revision("a", {}, nullptr, nullptr, first, {}).revision->head;
+  const auto patch = [&](const risk::Values& values, const risk::Aliases& aliases, int format) {
+    const risk::Revision kept(head, base, aliases);
+    head = risk::draft_revision("a", {}, head.get(), &kept, values, aliases, {}, {}, format)
+               .revision->head;
+  };
+  patch({{"XOM", 3}}, then, 7);
+  patch({{"CVX", 1}}, now, 8);
+  const risk::Revision last(head, base, now);
+  risk::Values values;
+  for (const risk::Position& each : last.positions) values.emplace(each.symbol, each.value);
+  return values;
+}
+
+TEST(Aliases, EndedAnotherSpellingInFormat7OnlyIfTheyWereThereAtTheTime) {
+  risk::Aliases aliases;
+  aliases.add("XOM.N", "XOM");
+  EXPECT_EQ(after_a_patch_of_format_7(aliases, aliases), (risk::Values{{"CVX", 1}, {"XOM", 3}}));
+  EXPECT_EQ(after_a_patch_of_format_7({}, aliases),
+            (risk::Values{{"CVX", 1}, {"XOM", 3}, {"XOM.N", 5}}));
+}
+
 TEST(Folds, HaveRoomHoweverFullTheRoomOfBooksIs) {
   Catalog catalog;
   const auto make = [&](wire::CatalogChange change) {

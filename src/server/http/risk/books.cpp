@@ -58,7 +58,14 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
     return read(asker, [=, this] { return get_book(call, version); });
   }
   if (given) throw Error("a change applies from the next version; leave out version");
-  if (call.is_delete) return change(asker, call, [=, this] { return drop_book(call); });
+  const auto change_in_turn = [&](Jobs::Attempt attempt) {
+    change(asker, call,
+           [this, id = call.id, came_in = catalog().revision(), attempt = std::move(attempt)] {
+             return risk::is_claimed(id, came_in, catalog(), registry_.now()) ? Jobs::Wait{}
+                                                                              : attempt();
+           });
+  };
+  if (call.is_delete) return change_in_turn([=, this] { return drop_book(call); });
   const bool is_patch = request.method() == Verb::patch;
   risk::BookBody body = risk::parse_book(request.body());
   if (!body.positions && !is_patch) throw Error("positions is missing; a PUT gives the whole book");
@@ -67,8 +74,7 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
         Status::payload_too_large, "shares",
         fmt::format("a book has at most {} shares; share it with a team", kMostShares)));
   }
-  change(asker, call,
-         [=, this, body = std::move(body)] { return change_book(call, body, is_patch); });
+  change_in_turn([=, this, body = std::move(body)] { return change_book(call, body, is_patch); });
 }
 
 json::object RiskApi::describe(const users::Caller& who, const risk::BookHead& head,
@@ -197,10 +203,8 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
       return !own || own->has_any_of(*trade.positions);
     });
   };
-  commit.clashes = [&books, id = call.id](std::uint64_t revision) {
-    const risk::HeadPtr head = books.head_of(id);
-    return head && (!books.trades_after(id, revision).empty() ||
-                    (head->book.through() != 0 && head->revision > revision));
+  commit.clashes = [this, id = call.id](std::uint64_t revision) {
+    return is_traded_after(id, revision);
   };
   commit.hold = [this, &books, call](std::uint64_t /*revision*/) {
     wire::CatalogChange change;
@@ -209,6 +213,12 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
     }
     return change;
   };
+}
+
+bool RiskApi::is_traded_after(const std::string& id, std::uint64_t revision) {
+  const risk::HeadPtr head = service_.books().head_of(id);
+  return head && (!service_.books().trades_after(id, revision).empty() ||
+                  (head->book.through() != 0 && head->revision > revision));
 }
 
 void RiskApi::gather(const Asker& asker, Version version,

@@ -58,6 +58,7 @@ class RiskApi {
   Step get_revision(const Call& call);
   Step change_book(const Call& call, const risk::BookBody& body, bool is_patch);
   Step drop_book(const Call& call);
+  bool is_traded_after(const std::string& id, std::uint64_t revision);
   /// Keeps trades from starving the commit, and it from undoing later ones. `set` are the positions
   /// that it sets, or null if it sets all.
   void order_among_trades(const Call& call, const risk::Values* set, bool changes_access,

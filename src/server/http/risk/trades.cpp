@@ -133,6 +133,7 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     holds.release(own.book(), commit.change);
     if (format() < wire::kFormat8) own.clear_room();
   }
+  risk::release_claim(call.key, catalog(), commit.change);
   if (format() < wire::kFormat8) catalog().require_unchanged(commit.change, risk::kBookAccessKey);
   catalog().require_unchanged(commit.change, std::string{Catalog::kRestoredKey});
   risk::add_write(commit.change, risk::kTradesPrefix, trades.get());
@@ -152,10 +153,15 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
   commit.hold = [this, trades, key = call.key](std::uint64_t revision) {
     const risk::Holds later(catalog(), registry_.now(), key, *trades);
     wire::CatalogChange change;
+    bool is_restated = false;
     for (const wire::Trades::OfBook& own : trades->books()) {
-      if (change.writes_size() == kMostHeld) break;
-      if (clashes(own, revision)) later.take(own.book(), change);
+      is_restated |= risk::is_restated_after(catalog(), own.book(), revision);
+      if (change.writes_size() < kMostHeld && is_traded_after(own.book(), revision) &&
+          clashes(own, revision)) {
+        later.take(own.book(), change);
+      }
     }
+    if (is_restated) risk::claim_books(key, *trades, catalog(), registry_.now(), change);
     return change;
   };
   return commit;

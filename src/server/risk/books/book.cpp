@@ -37,9 +37,10 @@ std::string mention_of(std::string_view id) {
   return named.SerializeAsString();
 }
 
-/// What has changed since the head's attachment, once the trades and then `own` are made.
+/// What has changed since the head's attachment, once the trades and then `own` are made. `after`
+/// is the book then, or null if its positions are lost.
 wire::Positions changes_after(const BookHead& head, Trades trades, const wire::Positions& own,
-                              const Aliases& aliases, std::uint32_t format) {
+                              const Revision* after, const Aliases& aliases, std::uint32_t format) {
   Values values;
   const auto set = [&](std::string_view name, double value) {
     values.insert_or_assign(std::string{name}, value);
@@ -47,6 +48,16 @@ wire::Positions changes_after(const BookHead& head, Trades trades, const wire::P
   for_each_spelling(head.book.changes(), aliases, set);
   for (const Trade& trade : trades) for_each_spelling(*trade.positions, aliases, set);
   for_each_spelling(own, aliases, set);
+  if (after != nullptr) {
+    // An alias may be newer than a change of its symbol, which then has not ended it.
+    for (auto& [name, value] : values) {
+      if (value != 0 || aliases.symbol_of(name) == name) continue;
+      const auto held =
+          std::ranges::equal_range(after->positions, aliases.key_of(name), {}, &Position::key);
+      const auto own_spelling = std::ranges::find(held, name, &Position::symbol);
+      if (own_spelling != held.end()) value = own_spelling->value;
+    }
+  }
   if (format < wire::kFormat8) {
     // There a symbol itself ends its aliases.
     std::erase_if(values, [&](const auto& each) {
@@ -193,7 +204,13 @@ Revision::Revision(HeadPtr of, const wire::Positions& base, const Aliases& alias
   stored.reserve(base.values_size());
   for_each_position(base, appender_to(stored, aliases));
   std::ranges::sort(stored, {}, kPlace);
-  for_each_spelling(head->book.changes(), aliases, appender_to(changes, aliases));
+  const wire::Positions& own = head->book.changes();
+  for_each_position(own, appender_to(changes, aliases));
+  set(stored, std::exchange(changes, {}));
+  // If the entry counts every spelling, its changes are older than today's aliases.
+  if (own.is_by_spelling() || own.values().empty() || positions.size() == head->book.size()) return;
+  positions.clear();
+  for_each_spelling(own, aliases, appender_to(changes, aliases));
   set(stored, std::move(changes));
 }
 
@@ -262,7 +279,7 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
     if (format >= wire::kFormat8) spell_out(*own, kept->positions);
     const Trade trade{.positions = own};
     revision = std::make_shared<Revision>(nullptr, *kept, Trades{&trade, 1}, aliases);
-    changes = changes_after(*former, trades, *own, aliases, format);
+    changes = changes_after(*former, trades, *own, revision.get(), aliases, format);
   }
   if (kept != nullptr && fit_an_entry(changes)) {
     book.set_base(former->book.base());
@@ -288,7 +305,7 @@ wire::CatalogChange fold(const BookHead& head, Trades trades, const Revision* af
   entry.set_key(head.entry.key());
   wire::Book book = head.book;
   succeed(&head, trades, entry.key(), book, change);
-  *book.mutable_changes() = changes_after(head, trades, {}, aliases, format);
+  *book.mutable_changes() = changes_after(head, trades, {}, after, aliases, format);
   book.set_size(after != nullptr
                     ? after->positions.size()
                     : std::max<std::size_t>(book.size(), book.changes().values_size()));

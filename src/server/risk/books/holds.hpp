@@ -1,5 +1,6 @@
 // A change of a book is void if a trade gets in its way. So one that is starving holds the book:
-// other trades then wait until it is made, or for a few seconds. Only liveness rests on this.
+// other trades then wait until it is made, or for a few seconds. Batches that starve do likewise.
+// Only liveness rests on this.
 #pragma once
 
 #include <cstdint>
@@ -33,5 +34,15 @@ class Holds {
   /// The revision of the batch's oldest hold.
   std::uint64_t since_ = UINT64_MAX;
 };
+
+/// A batch that changes of its books keep voiding has new ones wait, until it is made. Other
+/// batches go on. It is one entry, however many books the batch has.
+void claim_books(const std::string& holder, const wire::Trades& batch, const Catalog& catalog,
+                 UnixNanos now, wire::CatalogChange& change);
+void release_claim(const std::string& holder, const Catalog& catalog, wire::CatalogChange& change);
+/// Whether a change of that book, which came at that revision, is to wait. Later claims do not
+/// count, or they could starve it in turn.
+bool is_claimed(const std::string& id, std::uint64_t came_in, const Catalog& catalog,
+                UnixNanos now);
 
 }  // namespace comove::risk
