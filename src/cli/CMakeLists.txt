@@ -36,5 +36,6 @@ target_link_libraries(comove PRIVATE
   comove::supervisor
   comove::users
   comove_allocator
+  OpenSSL::Crypto
   tomlplusplus::tomlplusplus
 )

@@ -1,3 +1,5 @@
+#include <openssl/crypto.h>
+
 #include <csignal>
 #include <exception>
 
@@ -9,6 +11,9 @@ int main(int argc, char** argv) try {
   // A shell starts its background jobs with SIGINT ignored. Our commands stop at it once they are
   // under way, so one that comes sooner must not be lost.
   std::signal(SIGINT, SIG_DFL);
+
+  // A thread that is left in a call to a store may still use the library while the program exits.
+  OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
 
   comove::cli::start_logging();
 

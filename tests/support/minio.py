@@ -49,6 +49,14 @@ class Minio:
     def overwrite(self, name):
         assert self._put("/" + name, "rubbish") == "200"
 
+    def flip_a_bit(self, name: str) -> None:
+        """On its disk. A small object shares a file with its description, and comes last."""
+        folder = self.folder / "bucket" / name
+        file = next(folder.glob("*/part.1"), folder / "xl.meta")
+        content = bytearray(file.read_bytes())
+        content[-20] ^= 1
+        file.write_bytes(content)
+
     def keep_versions(self) -> None:
         body = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
         assert self._put("?versioning=", body) == "200"

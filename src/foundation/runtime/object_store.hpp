@@ -27,14 +27,20 @@ class ObjectStore {
   virtual void put(const std::string& name, std::string_view content) = 0;
   /// The same, but it leaves an object that exists as it is.
   virtual void create(const std::string& name, std::string_view content) = 0;
-  /// Empty if there is no such object. It reads none of it.
+  /// Empty if there is no such object. It reads none of it, and may be 0 for a damaged one.
   virtual std::optional<std::uint64_t> size(const std::string& name) = 0;
-  /// Up to `bytes` bytes, and fewer only at the object's end. Empty if there is no such object.
+  /// Up to `bytes` bytes, and fewer only at the object's end. Empty if there is no such object. One
+  /// that keeps failing while the store answers is damaged, and gives no bytes.
   virtual std::optional<std::string> get(const std::string& name, std::uint64_t offset,
                                          std::uint64_t bytes) = 0;
+  /// The same for a caller that has another place to ask, and so does not wait long.
+  virtual std::optional<std::string> get_promptly(const std::string& name, std::uint64_t offset,
+                                                  std::uint64_t bytes) {
+    return get(name, offset, bytes);
+  }
   /// It need not exist.
   virtual void remove(const std::string& name) = 0;
-  /// Has calls that wait for the network fail soon, now and from now on. It does not block.
+  /// Has calls that wait fail soon, now and from now on. It does not block.
   virtual void interrupt() {}
 };
 

@@ -36,6 +36,7 @@ class Bucket final : public ObjectStore {
   std::optional<std::uint64_t> size(const std::string& name) override {
     const Answer answer = call({.method = "HEAD", .target = name});
     if (answer.status == 404) return {};
+    if (answer.is_rotten) return 0;
     require_success(name, answer);
     return answer.length;
   }
@@ -48,6 +49,7 @@ class Bucket final : public ObjectStore {
     const std::string code = answer.element("Code");
     if (answer.status == 404 && code == "NoSuchKey") return {};
     if (answer.status == 416) return std::string();  // It ends before the offset.
+    if (answer.is_rotten) return std::string();
     if (code == "InvalidObjectState") {
       throw ColdObject("{} has {} in cold storage: recall it first", client_.url(), name);
     }

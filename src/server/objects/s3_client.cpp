@@ -26,6 +26,10 @@ constexpr std::uint64_t kMaxErrorBytes = 64 << 10;
 constexpr std::size_t kMaxElementBytes = 200;
 constexpr Duration kFirstPause = 100ms;
 constexpr Duration kLongestPause = 10s;
+/// An object is rotten once it has failed alike this often and this long, or for all the patience.
+constexpr int kFailuresOfRot = 4;
+constexpr Duration kTimeOfRot = 10s;
+constexpr std::size_t kMaxRotten = 4096;
 
 std::string digest(const EVP_MD* kind, std::string_view text) {
   std::array<unsigned char, EVP_MAX_MD_SIZE> bytes{};
@@ -62,6 +66,14 @@ bool is_passing(const Answer& answer) {
          std::ranges::count(kCodes, answer.element("Code")) > 0;
 }
 
+/// A store that checks its own sums refuses a damaged object, or breaks off at the damage. S3's
+/// SlowDown is about the rate of requests, and may be for only some names.
+bool may_be_rot(const Request& request, const Answer& answer) {
+  if (request.method != "GET" && request.method != "HEAD") return false;
+  return answer.broken_at ||
+         ((answer.status == 500 || answer.status == 503) && answer.element("Code") != "SlowDown");
+}
+
 }  // namespace
 
 std::string Answer::element(std::string_view name) const {
@@ -77,17 +89,28 @@ std::string Answer::element(std::string_view name) const {
 
 Answer S3Client::call(const Request& request) {
   const Clock::time_point deadline = Clock::now() + patience_;
+  const Clock::time_point rotten_from = Clock::now() + std::min(patience_, kTimeOfRot);
+  const bool was_rotten = note_rot(request.target, false);
   bool has_moved = false;
+  int failures = 0;
+  std::optional<std::size_t> broken_at;
   for (Duration longest = kFirstPause;; longest = std::min(2 * longest, kLongestPause)) {
     const std::string signed_for = region();
     Answer answer = send(request, signed_for);
-    if (answer.status != 0) has_answered_ = true;
+    if (answer.status != 0 || answer.broken_at) has_answered_ = true;
+    if (std::exchange(broken_at, answer.broken_at) != answer.broken_at) failures = 0;
+    failures = may_be_rot(request, answer) && answers_beside(request) ? failures + 1 : 0;
+    if (was_rotten ? failures > 0 : failures >= kFailuresOfRot && Clock::now() >= rotten_from) {
+      note_rot(request.target, true);
+      return {.is_rotten = true};
+    }
     if (!has_moved && take_region(answer) && region() != signed_for) {
       has_moved = true;
       continue;
     }
     const bool may_pass = answer.status == 0 ? has_answered_.load() : is_passing(answer);
-    if (may_pass && !is_interrupted_ && Clock::now() < deadline) {
+    const bool is_in_doubt = failures > 0 && Clock::now() < deadline + kTimeOfRot;
+    if (may_pass && !is_interrupted_ && (Clock::now() < deadline || is_in_doubt)) {
       pause(longest);
     } else if (answer.status == 0) {
       throw Error("cannot reach {}: {}", url_, answer.body);
@@ -95,6 +118,17 @@ Answer S3Client::call(const Request& request) {
       return answer;
     }
   }
+}
+
+bool S3Client::answers_beside(const Request& failed) const {
+  return send({.target = failed.target + ".absent"}, region()).element("Code") == "NoSuchKey";
+}
+
+bool S3Client::note_rot(const std::string& name, bool is_rotten) {
+  const std::scoped_lock lock(mutex_);
+  const bool was_rotten = rotten_.erase(name) > 0;
+  if (is_rotten && rotten_.size() < kMaxRotten) rotten_.insert(name);
+  return was_rotten;
 }
 
 std::string S3Client::region() const {
@@ -163,6 +197,7 @@ Answer S3Client::send(const Request& request, const std::string& region) const {
   set(CURLOPT_XFERINFOFUNCTION, is_set);
   set(CURLOPT_XFERINFODATA, &is_interrupted_);
   if (const CURLcode failure = curl_easy_perform(kCurl.get()); failure != CURLE_OK) {
+    if (failure == CURLE_PARTIAL_FILE) answer.broken_at = answer.body.size();
     answer.body = curl_easy_strerror(failure);
   } else {
     curl_off_t length = 0;

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -30,6 +31,11 @@ struct Answer {
   std::string version;
   std::string region;
 
+  /// If the answer broke off: how much of its body had come.
+  std::optional<std::size_t> broken_at;
+  /// The object keeps failing to be read, while the store answers for others.
+  bool is_rotten = false;
+
   bool succeeded() const { return status / 100 == 2; }
   /// The text of an element of an error, such as NoSuchKey in "Code".
   std::string element(std::string_view name) const;
@@ -52,6 +58,10 @@ class S3Client {
  private:
   /// Without an answer, the status is 0 and the body says why.
   Answer send(const Request& request, const std::string& region) const;
+  /// Whether the store says at once that a name beside that of `failed` is no object's.
+  bool answers_beside(const Request& failed) const;
+  /// Remembers whether the object is rotten, and returns what was known of that.
+  bool note_rot(const std::string& name, bool is_rotten);
   std::string region() const;
   bool take_region(const Answer& refusal);
   void pause(Duration longest) const;
@@ -60,6 +70,7 @@ class S3Client {
   const Duration patience_;
   mutable std::mutex mutex_;
   std::string region_;
+  std::set<std::string> rotten_;
   /// Until then a failure to connect is more likely a wrong address than a passing error.
   std::atomic<bool> has_answered_ = false;
   std::atomic<bool> is_interrupted_ = false;

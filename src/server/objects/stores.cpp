@@ -9,6 +9,7 @@
 #include "objects/bucket.hpp"
 #include "objects/folder_store.hpp"
 #include "objects/keys.hpp"
+#include "objects/watched_store.hpp"
 
 namespace comove::objects {
 namespace {
@@ -16,6 +17,13 @@ namespace {
 namespace fs = std::filesystem;
 
 bool is_url(const std::string& place) { return place.find("://") != std::string::npos; }
+
+/// A bucket's requests end by themselves once nothing moves, and a folder's calls may never.
+std::shared_ptr<ObjectStore> open_watched(const std::string& place, const std::string& region,
+                                          Duration for_errors, Duration for_a_folder) {
+  return is_url(place) ? watch_store(open_bucket(place, region, for_errors), place, {})
+                       : watch_store(open_folder_store(place), place, {.call = for_a_folder});
+}
 
 }  // namespace
 
@@ -47,12 +55,12 @@ std::string default_region() {
 }
 
 std::shared_ptr<ObjectStore> open_store(const std::string& place, const std::string& region) {
-  return is_url(place) ? open_bucket(place, region, 2s) : open_folder_store(place);
+  return open_watched(place, region, 2s, 20s);
 }
 
 std::shared_ptr<ObjectStore> open_store_for_command(const std::string& place,
                                                     const std::string& region) {
-  return is_url(place) ? open_bucket(place, region, 1min) : open_folder_store(place);
+  return open_watched(place, region, 1min, 1min);
 }
 
 }  // namespace comove::objects

@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <cstring>
 #include <exception>
 
@@ -82,10 +83,10 @@ bool holds(std::string_view content, const wire::ArchiveBlob& blob) {
          matches(content.substr(blob.offset(), blob.bytes()), blob);
 }
 
-std::size_t fetch(ObjectStore& store, const wire::ArchiveBlob& blob, Message& message) {
-  std::optional<std::string> packed = store.get(blob.object(), blob.offset(), blob.bytes());
+std::size_t fetch(ObjectStore& store, const wire::ArchiveBlob& blob, Message& message, Get get) {
+  std::optional<std::string> packed = (store.*get)(blob.object(), blob.offset(), blob.bytes());
   if ((!packed || !matches(*packed, blob)) && blob.object().ends_with(kIndex)) {
-    packed = store.get(copy_of(blob.object()), blob.offset(), blob.bytes());
+    packed = (store.*get)(copy_of(blob.object()), blob.offset(), blob.bytes());
   }
   if (!packed) throw Damage("the archive lacks {}", blob.object());
   if (!matches(*packed, blob) || !log::expand(*packed, message)) {
@@ -109,11 +110,29 @@ Stores without_lagging(Stores stores, const wire::ArchiveState& state) {
   return {stores[state.lag().place() == 0 ? 1 : 0]};
 }
 
+Stores Blobs::by_preference() const {
+  Stores ordered = stores_;
+  std::ranges::rotate(ordered, ordered.begin() + static_cast<std::ptrdiff_t>(preferred_.load()));
+  return ordered;
+}
+
 std::size_t Blobs::fetch(const wire::ArchiveBlob& blob, Message& message) const {
+  const std::size_t first = preferred_;
+  std::size_t skipped = 0;
   std::exception_ptr failure;
-  for (const auto& store : stores_) {
+  if (stores_.size() > 1) {
     try {
-      return archive::fetch(*store, blob, message);
+      return archive::fetch(*stores_[first], blob, message, &ObjectStore::get_promptly);
+    } catch (const Damage&) {
+      failure = std::current_exception();
+      skipped = 1;
+    } catch (const Error&) {
+      preferred_ = (first + 1) % stores_.size();  // It is asked again, last.
+    }
+  }
+  for (std::size_t turn = 1; turn + skipped <= stores_.size(); ++turn) {
+    try {
+      return archive::fetch(*stores_[(first + turn) % stores_.size()], blob, message);
     } catch (const Damage&) {
       if (!failure) failure = std::current_exception();
     } catch (const Error&) {

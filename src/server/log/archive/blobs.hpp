@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstddef>
 #include <list>
 #include <map>
@@ -58,9 +59,12 @@ std::optional<wire::ArchiveBlob> root_in(const std::string& name, std::string_vi
 /// Whether the whole object `content` has the blob.
 bool holds(std::string_view content, const wire::ArchiveBlob& blob);
 
+using Get = decltype(&ObjectStore::get);
+
 /// Returns the blob's size when unpacked. A damaged index is read from its copy. Blocks, and throws
 /// Damage or the store's Error.
-std::size_t fetch(ObjectStore& store, const wire::ArchiveBlob& blob, Message& message);
+std::size_t fetch(ObjectStore& store, const wire::ArchiveBlob& blob, Message& message,
+                  Get get = &ObjectStore::get);
 
 /// The plan's one or two places.
 Stores open_stores(const wire::ArchivePlan& plan, const OpenObjectStore& open);
@@ -80,11 +84,13 @@ class Blobs {
       : stores_(std::move(stores)), room_bytes_(static_cast<std::ptrdiff_t>(cache_bytes)) {}
 
   const Stores& stores() const { return stores_; }
+  /// The same, with one that has just failed or been slow last.
+  Stores by_preference() const;
   void interrupt() const {
     for (const auto& store : stores_) store->interrupt();
   }
 
-  /// As archive::fetch(), from the first place that has it. Only if none has is that Damage.
+  /// As archive::fetch(), from any place that has it. Only if none has is that Damage.
   std::size_t fetch(const wire::ArchiveBlob& blob, Message& message) const;
 
   /// The same, through the cache.
@@ -105,6 +111,7 @@ class Blobs {
                                      const std::shared_ptr<Message>& blank);
 
   Stores stores_;
+  mutable std::atomic<std::size_t> preferred_ = 0;
   std::mutex mutex_;
   std::ptrdiff_t room_bytes_;
   std::list<Cached> by_use_;

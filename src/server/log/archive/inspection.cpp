@@ -80,7 +80,7 @@ bool Inspection::is_sound(const Listed& object, ObjectStore& place) {
 
 Inspection::Copy Inspection::find_copy(const Listed& object) const {
   std::exception_ptr failure;
-  for (const auto& source : sources_.stores()) {
+  for (const auto& source : sources_.by_preference()) {
     try {
       if (Copy content = object.read(*source)) return content;
     } catch (const Error&) {

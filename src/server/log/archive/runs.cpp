@@ -221,7 +221,7 @@ std::optional<std::string> Listed::read(ObjectStore& store) const {
 
 bool Listed::exists(ObjectStore& store) const {
   const std::optional<std::uint64_t> bytes = store.size(name);
-  return bytes && (is_index() || bytes == end_of(blobs.back()));
+  return bytes && (is_index() ? bytes != 0 : bytes == end_of(blobs.back()));
 }
 
 std::vector<Listed> list_objects(const wire::ArchiveRun& leaf, const wire::ArchiveState& state) {

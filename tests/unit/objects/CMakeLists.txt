@@ -1,0 +1,1 @@
+comove_test(objects comove::objects comove::log)
