@@ -32,12 +32,10 @@ Dialer::Dialer(Env& env, std::vector<Address> addresses, const wire::Hello& hell
                Handlers handlers, Duration max_silence)
     : env_(env),
       addresses_(std::move(addresses)),
+      hello_(hello),
       handlers_(std::make_shared<const Handlers>(std::move(handlers))),
       max_silence_(max_silence) {
   invariant(!addresses_.empty(), "a dialer has an address");
-  wire::Message message;
-  *message.mutable_hello() = hello;
-  hello_ = wire::encode(message);
   dial();
 }
 
@@ -73,7 +71,10 @@ void Dialer::dial() {
   link_ = env_.connect(address());
   link_->set_handlers({[this](wire::Message& message) { receive(message); },
                        [this](std::string_view reason) { redial(reason); }});
-  link_->send(hello_);
+  wire::Message greeting;
+  *greeting.mutable_hello() = hello_;
+  greeting.mutable_hello()->set_dialed(to_string(address()));
+  link_->send(greeting);
   silent_checks_ = 0;
   received_bytes_ = 0;
   timer_ = env_.every(max_silence_ / kChecksPerSilence, [this] { watch(); });

@@ -68,7 +68,7 @@ class Dialer {
 
   Env& env_;
   std::vector<Address> addresses_;
-  wire::Frame hello_;
+  wire::Hello hello_;
   std::shared_ptr<const Handlers> handlers_;
   Duration max_silence_;
   std::size_t current_ = 0;

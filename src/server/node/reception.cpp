@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/error.hpp"
@@ -20,6 +21,7 @@ Reception::Reception(Env& env, const Cluster& cluster, const NodeSpec& spec, Rol
     : env_(env),
       cluster_(cluster),
       role_(role),
+      address_(to_string(spec.address)),
       is_gateway_(spec.role == RoleKind::kGateway),
       registry_(env, cluster, spec.name),
       identity_(std::move(identity)),
@@ -142,10 +144,24 @@ std::optional<users::Caller> Reception::check(const wire::Message& first, const 
     throw Error("{} belongs to another cluster, {}; check the cluster file", identity_.name(),
                 cluster_.log_id());
   }
+  if (is_for_another(hello.dialed())) {
+    throw Error("{} leads to {}, and not to the node that has that address", hello.dialed(),
+                identity_.name());
+  }
   if (!wire::is_name(hello.name())) {
     throw Error("a caller's name is 1 to 64 letters, digits, dots, dashes or underscores");
   }
   return found.caller;
+}
+
+/// A name can lead here for a while after this machine has got another's IP address. An address
+/// that no node has is that of a forwarded port.
+bool Reception::is_for_another(const std::string& dialed) const {
+  if (dialed.empty() || dialed == address_) return false;
+  const auto is_dialed = [&](const Address& address) { return to_string(address) == dialed; };
+  const auto roster = role_.roster();
+  return std::ranges::any_of(cluster_.nodes, is_dialed, &NodeSpec::address) ||
+         (roster && std::ranges::any_of(roster->seats(), is_dialed, address_of));
 }
 
 void Reception::tell_status(Link& link, const users::Caller& caller) const {

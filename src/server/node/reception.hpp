@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 
 #include "cluster/cluster.hpp"
 #include "cluster/renewals.hpp"
@@ -56,6 +57,7 @@ class Reception {
   void admit(std::uint64_t ticket, const wire::Message& first);
   /// Nothing if the caller's token cannot be checked yet.
   std::optional<users::Caller> check(const wire::Message& first, const std::string& peer);
+  bool is_for_another(const std::string& dialed) const;
   void tell_status(Link& link, const users::Caller& caller) const;
   Handle take_seat(const users::Caller& caller);
   void keep_visitor(std::uint64_t ticket, std::unique_ptr<Link>&& link);
@@ -63,6 +65,7 @@ class Reception {
   Env& env_;
   const Cluster& cluster_;
   Role& role_;
+  std::string address_;
   bool is_gateway_;
   users::Registry registry_;
   wire::NodeStatus identity_;
