@@ -3,6 +3,7 @@
 #include <iconv.h>
 
 #include <clocale>
+#include <cstdint>
 #include <optional>
 
 #include "base/error.hpp"
@@ -18,6 +19,9 @@ std::optional<std::string> converted(std::string given, const char* encoding, co
   std::size_t left = given.size();
   std::size_t room = text.size();
   iconv_t converter = iconv_open(wanted, encoding);
+  if (reinterpret_cast<std::intptr_t>(converter) == -1) {
+    throw Error("this system's C library cannot convert {} to {}", encoding, wanted);
+  }
   iconv(converter, &from, &left, &to, &room);
   iconv_close(converter);
   if (left > 0) return {};
@@ -36,9 +40,11 @@ std::string read_saved_text(const std::string& path) {
 
 std::string in_ascii(const std::string& text) {
   // The table of replacements belongs to the locale.
-  locale_t former = uselocale(newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr));
+  locale_t unicode = newlocale(LC_CTYPE_MASK, "C.UTF-8", nullptr);
+  if (unicode == nullptr) throw Error("this system lacks the locale C.UTF-8");
+  locale_t former = uselocale(unicode);
   const auto plain = converted(text, "UTF-8", "ASCII//TRANSLIT");
-  if (locale_t own = uselocale(former); own != former) freelocale(own);
+  freelocale(uselocale(former));
   return plain.value_or("?");
 }
 

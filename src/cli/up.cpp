@@ -209,7 +209,7 @@ std::vector<Supervisor::Program> assigned_programs(const Cluster& cluster, const
 }
 
 void ask_if_started(Cluster cluster, const Options& options, std::vector<NodeSpec> nodes,
-                    StartNotice& notice) {
+                    const Supervisor& supervisor, StartNotice& notice) {
   const auto assignment = machines::load_assignment(assignment_file(cluster, options));
   std::erase_if(nodes,
                 [&](const NodeSpec& node) { return machines::is_drained(assignment, node); });
@@ -219,7 +219,11 @@ void ask_if_started(Cluster cluster, const Options& options, std::vector<NodeSpe
   const Survey survey(env, cluster, 1s, [&](const std::vector<NodeReport>& reports) {
     std::vector<wire::NodeStatus> statuses(reports.size());
     std::ranges::transform(reports, statuses.begin(), &NodeReport::status);
-    if (std::ranges::all_of(reports, &NodeReport::answered)) notice.consider(statuses);
+    // One that is silent may have much of its log to check. One that has ended may never answer.
+    const auto is_settled = [&](const NodeReport& report) {
+      return report.answered || supervisor.has_failed(report.spec->name);
+    };
+    if (std::ranges::all_of(reports, is_settled)) notice.consider(statuses);
     env.stop();
   });
   env.run();
@@ -283,7 +287,7 @@ void run(const Options& options) {
   std::fflush(stdout);
   StartNotice notice;
   supervisor.run([&] {
-    if (notice.is_due()) ask_if_started(cluster, options, nodes, notice);
+    if (notice.is_due()) ask_if_started(cluster, options, nodes, supervisor, notice);
     return !notice.is_due();
   });
 }

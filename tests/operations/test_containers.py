@@ -78,6 +78,16 @@ def test_the_image_knows_time_zones(image):
     assert read.split()[1] == "1773100801000000000,A,1,1"
 
 
+def test_the_image_reads_accents_and_utf16_and_finds_its_authorities(image, tmp_path):
+    (tmp_path / "books.csv").write_text("Book,Symbol,Value\nCrédit,XOM,5\n", encoding="utf-16")
+    tmp_path.chmod(0o777)
+    reader = image.start(["books", "read", "--all", "/data/books.csv"],
+                         [(tmp_path, "/data", "ro")], stdout=subprocess.PIPE)
+    assert "Credit" in reader.communicate()[0]
+    authorities = (image.root / "usr/lib/ssl/cert.pem").readlink()
+    assert (image.root / authorities.relative_to("/")).stat().st_size > 0
+
+
 class Kubernetes(contextlib.ExitStack):
     """An API server, in a namespace `markets` that admits only restricted pods."""
 

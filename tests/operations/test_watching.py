@@ -116,6 +116,16 @@ def test_systemd_is_told_once_when_every_node_answers(systemd, tmp_path):
         systemd.recv(100)
 
 
+def test_nor_does_a_node_that_cannot_start_keep_systemd_waiting(systemd, tmp_path):
+    (tmp_path / "judge-1").write_text("This is no folder.")
+    cluster = LocalCluster(tmp_path)
+    with cluster._reservation, contextlib.ExitStack() as running:
+        running.callback(cluster.stop)
+        cluster._launch("up", "--data", tmp_path, "--port", cluster.port, "--searchers", 1)
+        assert systemd.recv(100) == b"READY=1"
+        assert cluster.nodes("judge")[0]["state"] == "down"
+
+
 def test_a_node_that_waits_for_others_does_not_hold_up_its_machine_for_ever(systemd, tmp_path):
     (tmp_path / "hosts").write_text("127.0.0.1 4\n")
     cluster = LocalCluster(tmp_path)

@@ -109,6 +109,12 @@ void Supervisor::start(Child& child) {
   }
 }
 
+bool Supervisor::has_failed(const std::string& name) const {
+  return std::ranges::any_of(children_, [&](const Child& child) {
+    return child.program.name == name && child.delay > kFirstDelay;
+  });
+}
+
 void Supervisor::retry_later(Child& child, const std::string& cause) {
   if (now() - child.start >= kSteadyAfter) child.delay = kFirstDelay;
   spdlog::warn("{} {}; restarting it in {} ms", child.program.name, cause, child.delay / 1ms);

@@ -47,6 +47,9 @@ class Supervisor {
   /// Meanwhile `poll` is called every kReviewPeriod, until it returns true.
   void run(const std::function<bool()>& poll = {});
 
+  /// Whether the program of that name has ever died, or failed to start.
+  bool has_failed(const std::string& name) const;
+
  private:
   struct Child {
     Program program;
