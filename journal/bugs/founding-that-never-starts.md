@@ -1,13 +1,17 @@
-# A restored log that never starts
+# A restored log that never started
 
-Session 4. The developer was a model. **This bug is open.**
+**Found by** a model, in 2 of about 6,500 new seeds of `scripts/simulate --restores`: 812,219 and 814,869.
 
-About 6,500 new seeds of `scripts/simulate --restores`, from 810,001 on, failed in ten cases of two kinds. The seven that we tried also failed before this session's changes.
+**How it showed.** Five gateways were restored, and some crashed or lost power around the founding. All five then stayed gated, also through a restart of all.
 
-**Eight were the checker's fault.** A backup was copied between the writes of the two checkpoints. The restore took the newer, and the checker knew the truth only as far as the older.
-It now goes by the newer too, and those seeds pass. A second model read the change, and found it as strict.
+**Cause.** An empty gateway that hears of the log from a peer stores that it is being refilled. Founding clears that mark, and the gateway said that it was a member
+before its disk did. A crash then brought the mark back. With three of five so marked, the gate saw most disks as empty, and stayed shut.
 
-**Two are real:** 812,219 and 814,869. Five gateways are restored, and some crash or lose power before, during and after the founding. All five then stay gated, also after 300 s and after a restart of all.
-The restored gateway has its 18 entries. The one empty gateway that we looked at has the roster, but is not a member.
-Our guess is that most of the empty gateways count as being refilled, so that `Gate::are_most_empty` keeps the gate shut. We did not try `gateways found` again.
-A second restore starts the log, and loses nothing. `UnluckyFounding` has both seeds.
+**Fix.** A gateway says that it is a member only once its disk does. The simulator's founding is unchanged.
+
+`gateways found` also waits for `durable` in the same report, which the simulator asked for only at the end. That is probably why 144 foundings of real processes with kills never showed it.
+
+**Eight other seeds were the checker's fault.** A backup was copied between the writes of the two checkpoints. The restore took the newer, and the checker knew the truth only as far as the older.
+It now goes by the newer too. A second model read that change, and found it as strict.
+
+**Test.** `UnluckyFounding` has both seeds.

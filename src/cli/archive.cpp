@@ -6,21 +6,28 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "cli/archive_access.hpp"
+#include "cli/cluster_survey.hpp"
 #include "cli/commands.hpp"
+#include "client/blocking.hpp"
 #include "cluster/cluster_file.hpp"
 #include "log/archive/ownership.hpp"
+#include "log/archive/succession.hpp"
 #include "log/archive/upload.hpp"
 #include "log/archive/verification.hpp"
 #include "objects/stores.hpp"
+#include "roles/gateway/restore.hpp"
 
 namespace comove::cli {
 namespace {
 
 constexpr double kHour = 3600;
 constexpr double kDay = 24 * kHour;
+/// For the gateways to copy the books out of the archive.
+constexpr Duration kBooksPatience = 30s;
 
 struct Options {
   std::string cluster;
@@ -33,6 +40,7 @@ struct Options {
   std::optional<double> days;
   bool has_region = false;
   bool forgets = false;
+  bool accepts_loss = false;
 };
 
 std::vector<std::string> urls_of(const wire::ArchivePlan& plan) {
@@ -45,11 +53,16 @@ std::string name_places(const wire::ArchivePlan& plan) {
   return fmt::to_string(fmt::join(urls_of(plan), " with "));
 }
 
-wire::ArchiveState first_state(const std::string& site) {
+/// A site starts with the periods and limits of the `main` log's plan.
+wire::ArchiveState first_state(const std::string& site, const wire::ArchivePlan& main) {
   wire::ArchiveState state;
-  state.mutable_plan()->set_folder(archive::folder_of(site));
-  state.mutable_plan()->set_period_s(30);
-  state.mutable_plan()->set_local_s(3600);
+  wire::ArchivePlan& plan = *state.mutable_plan();
+  plan.set_folder(archive::folder_of(site));
+  plan.set_period_s(site.empty() ? 30 : main.period_s());
+  plan.set_local_s(site.empty() ? 3600 : main.local_s());
+  plan.set_quotes_s(main.quotes_s());
+  plan.set_history_s(main.history_s());
+  plan.set_region(main.region());
   return state;
 }
 
@@ -65,8 +78,6 @@ void apply(const Options& options, const Cluster& log, wire::ArchivePlan& plan) 
   if (options.local_hours) plan.set_local_s(whole(*options.local_hours * kHour));
   if (options.quote_days) plan.set_quotes_s(whole(*options.quote_days * kDay));
   if (options.days) plan.set_history_s(whole(*options.days * kDay));
-  plan.clear_sites();
-  for (const Site& site : log.sites) plan.add_sites(site.name);
 }
 
 void print(const std::string& site, const wire::ArchiveState& state) {
@@ -156,12 +167,38 @@ class Mover {
   std::uint64_t copied_ = 0;
 };
 
-void set_for(SystemEnv& env, const Options& options, const Cluster& log) {
+/// Gives a site that was founded anew its former log's folder in the `main` log's places. The last
+/// state of that log stays there.
+void succeed_former_log(SystemEnv& env, const Cluster& site, const wire::ArchivePlan& main) {
+  const std::string folder = archive::folder_of(site.site);
+  const archive::Stores stores = archive::open_stores(main, objects::open_store_for_command);
+  for (std::size_t place = 0; place < stores.size(); ++place) {
+    const auto points = archive::list_points(*stores[place], folder);
+    if (points.empty()) continue;
+    const wire::Lineage lineage = read_lineage(env, site);
+    if (wire::origin_of(lineage) == wire::origin_of(points.front().lineage())) continue;
+    Archive reader(env, site, "archive");
+    if (const std::string doubt = read_summary(env, reader).doubt(); !doubt.empty()) {
+      throw Error("{}", doubt);
+    }
+    if (const auto kept = archive::take_over(*stores[place], folder, {lineage}, points.front())) {
+      fmt::print("{}: `restore --displaced {}` takes its former log from {}.\n",
+                 name_log(site.site), *kept, archive::url_of(main, place));
+    }
+  }
+}
+
+/// Returns the plan that it has set.
+wire::ArchivePlan set_for(SystemEnv& env, const Options& options, const Cluster& log,
+                          const wire::ArchivePlan& main) {
   ArchiveSession session(env, log);
+  if (!log.site.empty() && !options.places.empty() && !session.read()) {
+    succeed_former_log(env, log, main);
+  }
   std::optional<Mover> mover;
   wire::ArchiveState state;
   do {
-    const wire::ArchiveState present = state = session.read().value_or(first_state(log.site));
+    const wire::ArchiveState present = state = session.read().value_or(first_state(log.site, main));
     apply(options, log, *state.mutable_plan());
     if (!options.places.empty()) {
       if (!mover) mover.emplace(present, state.plan(), env.entropy());
@@ -171,23 +208,62 @@ void set_for(SystemEnv& env, const Options& options, const Cluster& log) {
     }
   } while (!session.write(state));
   print(log.site, state);
+  return state.plan();
 }
 
 void set(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   SystemEnv env(cluster.credentials);
-  for (const Cluster& log : logs_of(cluster)) set_for(env, options, log);
+  wire::ArchivePlan main;
+  for (const Cluster& log : live_logs(env, cluster)) {
+    const wire::ArchivePlan plan = set_for(env, options, log, main);
+    if (log.site.empty()) main = plan;
+  }
+}
+
+/// Whether the leader and most gateways have every book and alert that is in force on their disks.
+bool has_own_books(Cluster log) {
+  std::erase_if(log.nodes, [&](const NodeSpec& node) {
+    return node.role != RoleKind::kGateway || node.site != log.site;
+  });
+  const std::vector<NodeReport> reports = survey_cluster(log);
+  const auto has_them = [](const NodeReport& report) {
+    return report.status.active_format() != 0 && !report.status.needs_archive();
+  };
+  const auto leader =
+      std::ranges::find_if(reports, [](const NodeReport& each) { return each.status.leader(); });
+  return leader != reports.end() && has_them(*leader) &&
+         std::ranges::count_if(reports, has_them) > leader->status.voters_size() / 2;
+}
+
+/// After a restore they are only in the archive, until the leader has logged them again.
+void await_books(const Options& options, const Cluster& log, const wire::ArchivePlan& plan) {
+  const auto deadline = std::chrono::steady_clock::now() + kBooksPatience;
+  while (!has_own_books(log)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      if (options.accepts_loss) return;
+      throw Error(
+          "{}: some books or alerts are still only in {}. Give this again once that can be read, "
+          "or add --accept-loss",
+          name_log(log.site), name_places(plan));
+    }
+    std::this_thread::sleep_for(100ms);
+  }
 }
 
 void switch_off(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   SystemEnv env(cluster.credentials);
-  for (const Cluster& log : logs_of(cluster)) {
+  for (const Cluster& log : live_logs(env, cluster)) {
     ArchiveSession session(env, log);
+    bool has_books = false;
     for (auto state = session.read(); state; state = session.read()) {
       if (state->released() != 0 && !options.forgets) {
         throw Error("{}: its older part is only in {}; --forget has the cluster do without that",
                     name_log(log.site), name_places(state->plan()));
+      }
+      if (state->released() != 0 && !std::exchange(has_books, true)) {
+        await_books(options, log, state->plan());
       }
       session.write({});
     }
@@ -198,7 +274,7 @@ void switch_off(const Options& options) {
 void show(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   SystemEnv env(cluster.credentials);
-  for (const Cluster& log : logs_of(cluster)) {
+  for (const Cluster& log : live_logs(env, cluster)) {
     const auto state = ArchiveSession(env, log).read();
     state ? print(log.site, *state) : fmt::print("{}: no archive\n", name_log(log.site));
   }
@@ -211,7 +287,8 @@ void verify(const Options& options) {
   std::vector<std::string> sites{""};
   std::size_t damaged = 0;
   for (std::size_t i = 0; i < sites.size(); ++i) {
-    const auto [newest, tally] = archive::verify(place, archive::folder_of(sites[i]), source);
+    const std::string folder = archive::folder_of(sites[i]);
+    const auto [newest, tally] = archive::verify(place, folder, source);
     fmt::print("{}; {} objects, {} bytes\n", describe(sites[i], newest), tally.objects,
                tally.bytes);
     if (tally.cold > 0) fmt::print("in cold storage, and not read: {} objects\n", tally.cold);
@@ -219,8 +296,12 @@ void verify(const Options& options) {
     for (const auto& damage : tally.damaged)
       fmt::print("missing or damaged: {}\n", damage.object());
     damaged += tally.damaged.size();
-    const auto& listed = newest.point.state().plan().sites();
-    if (i == 0) sites.insert(sites.end(), listed.begin(), listed.end());
+    for (auto kept = archive::count_displaced(*place, folder); kept > 0; --kept) {
+      fmt::print("a take-over has hidden a state, which `restore --displaced {}` takes\n", kept);
+    }
+    if (i > 0) continue;
+    const wire::Summary main = summarize(newest.checkpoint);
+    sites.insert(sites.end(), main.sites().begin(), main.sites().end());
   }
   if (damaged > 0) {
     throw Error("objects missing or damaged: {}; give --mend-from a place that has them", damaged);
@@ -258,6 +339,8 @@ void add_archive(CLI::App& app) {
   CLI::App& ender = *command.add_subcommand("off", "Stop using the archive, and leave it as it is");
   ender.add_option("--cluster", options->cluster, "The cluster file")->required();
   ender.add_flag("--forget", options->forgets, "Even if it has what the gateways no longer do");
+  ender.add_flag("--accept-loss", options->accepts_loss,
+                 "Even if books or alerts that are in force cannot be read from it");
   ender.callback([options] { switch_off(*options); });
 
   CLI::App& shower = *command.add_subcommand("show", "Say where the archive is, and how far it is");

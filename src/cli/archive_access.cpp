@@ -22,14 +22,6 @@ std::shared_ptr<ObjectStore> Place::open() const {
   return objects::open_store_for_command(url(), region);
 }
 
-std::vector<Cluster> logs_of(const Cluster& cluster) {
-  std::vector<Cluster> logs{cluster};
-  for (const Site& site : cluster.sites) logs.push_back(cluster.at_site(site.name));
-  return logs;
-}
-
-std::string name_log(const std::string& site) { return site.empty() ? "main log" : "site " + site; }
-
 std::string format_utc(UnixNanos time) {
   return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixNanos(count(time)),
                           absl::UTCTimeZone());

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cli/catalog_session.hpp"
+#include "cli/logs.hpp"
 #include "log/archive/restore_point.hpp"
 #include "objects/stores.hpp"
 #include "system/system_env.hpp"
@@ -26,11 +27,6 @@ struct Place {
   std::shared_ptr<ObjectStore> open() const;
 };
 
-/// The cluster as seen from each of its logs, the main one first.
-std::vector<Cluster> logs_of(const Cluster& cluster);
-
-/// "main log" or "site NAME".
-std::string name_log(const std::string& site);
 std::string format_utc(UnixNanos time);
 /// Says up to when a restore from it has the data.
 std::string describe(const std::string& site, const archive::Restorable& found);

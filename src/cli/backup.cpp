@@ -62,7 +62,7 @@ void run(const Options& options) {
   audit_change(env, cluster, "asked to make a backup in " + options.place.url());
   std::size_t damaged = 0;
   // The sites come last, so they have every quote that a version of the main log has counted.
-  for (const Cluster& log : logs_of(cluster)) {
+  for (const Cluster& log : live_logs(env, cluster)) {
     const wire::ArchiveState state = await_point(env, log);
     const wire::ArchivePlan& plan = state.plan();
     const archive::Stores from = archive::without_lagging(

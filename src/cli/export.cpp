@@ -11,6 +11,7 @@
 #include "base/csv.hpp"
 #include "cli/commands.hpp"
 #include "cli/export_events.hpp"
+#include "cli/logs.hpp"
 #include "cli/table_output.hpp"
 #include "cli/version_flag.hpp"
 #include "client/blocking.hpp"
@@ -101,6 +102,7 @@ class QuotePrinter {
       note_prices(batch, quotes);
     } else if (prints_) {
       format_rows(batch, quotes);
+      if (!text_.empty()) lines_.insert(batch.line());
     }
     order_.take(record, quotes, text_, row_ends_);
   }
@@ -120,6 +122,9 @@ class QuotePrinter {
            (own_ != nullptr ||
             std::ranges::all_of(site_lines, [&](auto& line) { return passed_.contains(line); }));
   }
+
+  /// Those of which it has printed quotes.
+  const std::set<std::string>& lines() const { return lines_; }
 
   /// Whether no damage has been passed over.
   bool is_undamaged() const { return is_undamaged_; }
@@ -173,6 +178,7 @@ class QuotePrinter {
 
   const Wanted& wanted_;
   std::set<std::string> passed_;  ///< The sites whose prices have gone beyond what is wanted.
+  std::set<std::string> lines_;
   std::chrono::seconds step_;
   Version newest_;
   Sites& sites_;
@@ -270,7 +276,7 @@ bool print_log(SystemEnv& env, OpenLog& log, std::int64_t first_version,
   return sure.has_left_out();
 }
 
-/// Returns why quotes may be lacking, or empty text.
+/// Returns what may be wrong with the export, or empty text.
 std::string print_quotes(Options options) {
   Wanted& wanted = options.wanted;
   if (wanted.from > wanted.to) throw Error("--from {} is after --to {}", wanted.from, wanted.to);
@@ -282,16 +288,30 @@ std::string print_quotes(Options options) {
   // The sites are asked last, so they have every quote that a version of the main log has counted.
   std::list<OpenLog> logs;
   std::vector<std::string> site_lines;
-  const wire::Head& main = logs.emplace_back(env, cluster).summary.head();
+  const wire::Summary& summary = logs.emplace_back(env, cluster).summary;
+  const wire::Head& main = summary.head();
+  const std::string unlisted = describe_unlisted(cluster, summary.sites());
+  if (options.site.empty() && !unlisted.empty()) throw Error("{}", unlisted);
   for (const Site& site : cluster.sites) {
-    if (options.site.empty() || site.name == options.site) {
+    if (!options.site.empty() && site.name != options.site) continue;
+    try {
       logs.emplace_back(env, cluster.at_site(site.name));
       site_lines.push_back(line_of_site(site.name));
+    } catch (const Error&) {
+      if (!options.site.empty() || std::ranges::count(summary.gone_sites(), site.name) == 0) throw;
+      spdlog::warn("the quotes of site {} are left out: it is gone", site.name);
     }
   }
   QuotePrinter::Sites sites;
   const bool has_splits = print_opening(logs);
   std::string shortfall;
+  std::string doubled;
+  std::map<std::string, std::string> logs_by_line;
+  // Release 0.5.0 could hand a line over, which left no quote in both logs.
+  const auto owns = [&](const std::string& site, const std::string& line) {
+    return std::ranges::binary_search(read_lines(env, cluster.at_site(site), Archive::kPatience),
+                                      line);
+  };
   SiteTies ties(main.settings(), write_rows);
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
@@ -300,6 +320,12 @@ std::string print_quotes(Options options) {
     const bool has_left_out = print_log(env, log, wanted.from, site_lines, printer);
     if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
     if (has_left_out) shortfall = "those whose symbols are in doubt are left out";
+    for (const std::string& line : printer.lines()) {
+      const auto [first, is_new] = logs_by_line.emplace(line, log.site);
+      if (is_new || !owns(first->second, line) || !owns(log.site, line)) continue;
+      doubled = fmt::format("line {} is stored by {} and by {}", line, name_log(first->second),
+                            name_log(log.site));
+    }
     if (log.summary.doubt().empty()) continue;
     spdlog::warn(log.summary.doubt());
     shortfall = fmt::format("site {} is not linked", log.site);
@@ -310,13 +336,14 @@ std::string print_quotes(Options options) {
     spdlog::warn("the quotes behind {} are left out: {} does not list that site", line,
                  options.cluster);
   }
-  return shortfall;
+  if (!shortfall.empty()) return "may lack quotes: " + shortfall;
+  return doubled.empty() ? "" : "may have quotes twice: " + doubled;
 }
 
 void export_quotes(const Options& options) {
-  std::string shortfall;
-  print_table(options.out, [&] { shortfall = print_quotes(options); });
-  if (!shortfall.empty()) throw Error("the export may lack quotes: {}", shortfall);
+  std::string doubt;
+  print_table(options.out, [&] { doubt = print_quotes(options); });
+  if (!doubt.empty()) throw Error("the export {}", doubt);
 }
 
 }  // namespace

@@ -7,8 +7,10 @@
 #include "base/error.hpp"
 #include "cli/added_gateways.hpp"
 #include "cli/catalog_session.hpp"
+#include "cli/cluster_survey.hpp"
 #include "cli/commands.hpp"
 #include "cli/gateway_change.hpp"
+#include "cli/logs.hpp"
 #include "cluster/cluster_file.hpp"
 #include "wire/roster.hpp"
 
@@ -59,9 +61,20 @@ void list_one_log(const Options& options) {
   }
 }
 
+void warn_of_unlisted_sites(Cluster cluster) {
+  std::erase_if(cluster.nodes, [](const NodeSpec& node) {
+    return node.role != RoleKind::kGateway || !node.site.empty();
+  });
+  const std::vector<NodeReport> reports = survey_cluster(cluster);
+  const std::string unlisted = describe_unlisted(cluster, reports);
+  if (!unlisted.empty()) spdlog::warn("these are not all the gateways: {}", unlisted);
+}
+
 /// A log that cannot be reached does not keep the others from being shown.
 void list(const Options& options) {
-  const std::vector<Site> sites = load_cluster(options.cluster).sites;
+  const Cluster cluster = load_cluster(options.cluster);
+  const std::vector<Site>& sites = cluster.sites;
+  if (options.site.empty()) warn_of_unlisted_sites(cluster);
   if (sites.empty() || !options.site.empty()) return list_one_log(options);
   bool has_failed = false;
   for (std::size_t i = 0; i <= sites.size(); ++i) {

@@ -15,6 +15,7 @@
 #include "base/error.hpp"
 #include "base/trace.hpp"
 #include "cli/commands.hpp"
+#include "cli/restored_folder.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/credentials.hpp"
 #include "http/server.hpp"
@@ -113,6 +114,17 @@ Handle watch_for_double(Env& env, const Cluster& cluster, const NodeSpec& spec, 
   });
 }
 
+/// A container cannot be stopped while `restore` runs in it.
+Handle watch_for_restore(Env& env, const Cluster& cluster, const NodeSpec& spec, const Role& role,
+                         const std::string& data) {
+  if (spec.role != RoleKind::kGateway) return {};
+  return env.every(200ms, [&] {
+    if (!role.log_tag() && has_restored_folder(data, cluster, spec)) {
+      throw StartAgain("its folder has been restored");
+    }
+  });
+}
+
 Handle tell_of_start(Env& env, const Reception& reception) {
   const auto notice = std::make_shared<StartNotice>();
   if (!notice->is_due()) return {};
@@ -142,6 +154,8 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
   const NodeSpec& spec = cluster.node(options.name);
   spdlog::set_default_logger(spdlog::default_logger()->clone(spec.name));
   prepare_process();
+
+  if (spec.role == RoleKind::kGateway) take_restored_folder(options.data, cluster, spec);
 
   PrometheusMetrics metrics(spec);
   metrics.state_build(COMOVE_VERSION);
@@ -180,6 +194,7 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
     screens.emplace(env, cluster, spec, *publisher, http::Limits{}, &env.disk());
   }
   const Handle watch = watch_for_double(env, cluster, spec, identity.boot(), is_double);
+  const Handle restoring = watch_for_restore(env, cluster, spec, *role, options.data);
   const Handle following = machines::follow_assignments(env, file, spec, *role);
   const Handle trimming = give_back_freed_memory(env, spec.role);
 

@@ -1,14 +1,17 @@
 #include <fmt/ranges.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <memory>
 #include <optional>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "cli/archive_access.hpp"
 #include "cli/commands.hpp"
+#include "cli/restored_folder.hpp"
 #include "cluster/cluster_file.hpp"
 #include "log/archive/ownership.hpp"
 #include "log/archive/verification.hpp"
@@ -16,12 +19,15 @@
 #include "machines/assignment.hpp"
 #include "objects/stores.hpp"
 #include "roles/gateway/restore.hpp"
+#include "runtime/dialer.hpp"
 #include "system/folder_disk.hpp"
 
 namespace comove::cli {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kGatewayPatience = 1min;
 
 struct Options {
   std::string cluster;
@@ -30,6 +36,7 @@ struct Options {
   std::string data;
   std::string host;
   std::string site;
+  std::size_t displaced = 0;
   bool only_main = false;
   bool takes_over = false;
   bool is_drill = false;
@@ -48,6 +55,14 @@ struct Source {
   std::string log_id;
 };
 
+/// A place of the archive that a log takes over.
+struct Claim {
+  std::string url;
+  archive::Finding found;
+  /// Otherwise the new log does without it, and it stays as it is.
+  bool is_taken = true;
+};
+
 struct Job {
   Cluster cluster;
   std::unique_ptr<FolderDraft> draft;
@@ -56,17 +71,20 @@ struct Job {
   std::string reach;
   /// If it comes from an archive.
   std::optional<archive::Restorable> point;
-  /// The place of an archive that it takes over, if that has later entries, which it would hide.
-  std::string further_place;
-  /// A place of such an archive that could not be read, and so may have them, and why not.
-  std::string unread_place;
-  std::string why_unread;
+  std::vector<Claim> claims;
   /// As archive::find_lost_state() gives it.
   std::vector<std::string> lost_state;
+  /// A line that it has, and the other log that has it too.
+  std::string shared_line;
+  std::string sharing_log;
+  /// It is a site's former log, and the one that was founded in its stead is not there.
+  bool is_replaced = false;
 
   bool is_whole() const {
-    return restored.joined.is_whole() && further_place.empty() && unread_place.empty() &&
-           lost_state.empty() && (!point || point->passed_over.empty());
+    return restored.joined.is_whole() &&
+           std::ranges::all_of(claims, &archive::Finding::is_clear, &Claim::found) &&
+           lost_state.empty() && shared_line.empty() && !is_replaced &&
+           (!point || (point->passed_over.empty() && point->later_format == 0));
   }
 };
 
@@ -92,10 +110,40 @@ std::vector<Source> open_sources(const Options& options, const Cluster& cluster)
   return sources;
 }
 
+/// Those that the main log had when it was archived, and any later one that the place has.
+std::vector<Cluster> archived_logs(const Options& options, const Cluster& cluster) {
+  const auto store = Place{options.from.front(), options.region}.open();
+  const wire::Summary main =
+      summarize(archive::load_newest(*store, archive::folder_of({})).checkpoint);
+  for (const std::string& site : main.sites()) {
+    if (std::ranges::count(cluster.sites, site, &Site::name) != 0) continue;
+    throw Error(
+        "{} lacks site {}, which the main log has there. List it, or restore the others one by one "
+        "with --main and --site, and then run `comove retire {} --gone`",
+        options.cluster, site, line_of_site(site));
+  }
+  std::vector<Cluster> logs = live_logs(cluster, main);
+  std::erase_if(logs, [&](const Cluster& log) {
+    return !log.site.empty() && std::ranges::count(main.sites(), log.site) == 0 &&
+           archive::list_points(*store, archive::folder_of(log.site)).empty();
+  });
+  for (const Site& site : cluster.sites) {
+    if (std::ranges::count(logs, site.name, &Cluster::site) != 0) continue;
+    fmt::print("site {}: not restored, since the main log did not have it then.\n", site.name);
+  }
+  return logs;
+}
+
 std::vector<Cluster> choose_logs(const Options& options, const Cluster& cluster,
                                  const std::vector<Source>& sources) {
   std::vector<Cluster> logs = logs_of(cluster);
   if (options.only_main || !options.site.empty()) logs = {cluster.at_site(options.site)};
+  if (options.displaced != 0 && (!sources.empty() || logs.size() > 1)) {
+    throw Error("--displaced is for one log of an archive; with sites, give --main or --site");
+  }
+  if (sources.empty() && !options.only_main && options.site.empty() && options.displaced == 0) {
+    return archived_logs(options, cluster);
+  }
   for (const Source& source : sources) {
     if (std::ranges::count(logs, source.log_id, &Cluster::log_id) != 0) continue;
     throw Error("{} is not a folder of {}", source.name, name_log(options.site));
@@ -121,93 +169,104 @@ bool is_due_here(const Options& options, const Cluster& of_log) {
   return false;
 }
 
-/// Finds out whether the archive that folders take over goes further than they do.
-void look_at_archive(Job& job) {
-  if (!job.restored.archive) return;
-  const wire::ArchivePlan& plan = job.restored.archive->plan();
-  const auto stores = archive::open_stores(plan, objects::open_store_for_command);
-  for (std::size_t place = 0; place < stores.size(); ++place) {
-    const auto points = archive::list_points(*stores[place], plan.folder());
-    if (points.empty() && job.restored.archive->point() != 0) {
-      job.unread_place = archive::url_of(plan, place);
-      job.why_unread = "it has no restore point, as when it is not mounted";
-    } else if (!points.empty() &&
-               log::Position{points.front().term(), points.front().state().last()} >
-                   job.restored.joined.last) {
-      job.further_place = archive::url_of(plan, place);
-    }
+/// If the place is one of an archive's two, finds out whether the other can stay in use, or has
+/// got uploads that this one has missed.
+void look_at_other_place(const archive::Restorable& from, RestoreUse use,
+                         archive::Inheritance& places, Job& job) {
+  const wire::ArchivePlan& plan = from.point.state().plan();
+  if (plan.second_url().empty() || !archive::is_at_home(from.point, places.url)) return;
+  const std::string& other = archive::url_of(plan, places.url == plan.url() ? 1 : 0);
+  const archive::Finding found = archive::look_at(*objects::open_store(other, places.region),
+                                                  from.point.state(), archive::history_of(from));
+  if (use == RestoreUse::kTakeOver) {
+    places.keeps_both = found.is_clear();
+    job.claims.push_back({other, found, places.keeps_both});
+  } else if (found.further) {
+    fmt::print("{}: {} goes further.\n", name_log(job.cluster.site), other);
+  } else if (!found.is_clear()) {
+    fmt::print("{}: the archive's other place, {}, is left out, and may go further: {}.\n",
+               name_log(job.cluster.site), other, found.why_unread);
   }
 }
 
-/// If the place is one of an archive's two, finds out whether the other can stay in use, or has
-/// got uploads that this one has missed.
-void look_at_other_place(const wire::RestorePoint& point, RestoreUse use,
-                         archive::Inheritance& places, Job& job) {
-  const wire::ArchivePlan& plan = point.state().plan();
-  if (plan.second_url().empty() || (places.url != plan.url() && places.url != plan.second_url())) {
-    return;
+void prepare_from_archive(const Options& options, std::uint64_t lot, Job& job) {
+  const Place place{options.from.front(), options.region};
+  const auto store = place.open();
+  const std::string folder = archive::folder_of(job.cluster.site);
+  const archive::Restorable& from = job.point.emplace(
+      options.displaced == 0 ? archive::load_newest(*store, folder)
+                             : archive::load_displaced(*store, folder, options.displaced));
+  job.reach = describe(job.cluster.site, from);
+  job.lost_state = archive::find_lost_state(store, from);
+  if (!job.cluster.site.empty() && options.displaced == 0) {
+    const auto main = archive::find_newest(*store, archive::folder_of({}));
+    job.is_replaced = main && is_replaced(main->checkpoint, job.cluster.site, from.point.lineage());
   }
-  const std::string& other = archive::url_of(plan, places.url == plan.url() ? 1 : 0);
-  const bool takes_over = use == RestoreUse::kTakeOver;
-  try {
-    const auto store = objects::open_store(other, places.region);
-    const wire::RestorePoint theirs = archive::load_newest(*store, plan.folder()).point;
-    if (!archive::is_or_succeeds(point.lineage(), theirs.lineage()) &&
-        !archive::is_or_succeeds(theirs.lineage(), point.lineage())) {
-      throw Error("it has another log");
+  archive::Inheritance places{place.url(), place.region};
+  if (options.takes_over) {
+    archive::Finding found =
+        archive::look_at(*store, from.point.state(), archive::history_of(from));
+    // The old cluster has just added that, which the fence deals with.
+    if (options.displaced == 0 && from.passed_over.empty() && from.point.log_format() == 0) {
+      found.further.reset();
     }
-    if (!archive::is_newer(theirs, point)) {
-      places.keeps_both = takes_over;
-    } else if (takes_over) {
-      job.further_place = other;
-    } else {
-      fmt::print("{}: {} goes further.\n", name_log(job.cluster.site), other);
-    }
-  } catch (const Error& failure) {
-    if (takes_over) {
-      job.unread_place = other;
-      job.why_unread = failure.what();
-    } else {
-      fmt::print("{}: the archive's other place, {}, is left out, and may go further: {}.\n",
-                 name_log(job.cluster.site), other, failure.what());
-    }
+    job.claims.push_back({places.url, found});
+  }
+  look_at_other_place(from, options.use(), places, job);
+  job.restored =
+      restore_from_archive(job.draft->disk(), job.cluster, from, places, options.use(), lot);
+}
+
+void prepare_from_folders(const Options& options, const std::vector<Source>& sources, Env& env,
+                          Job& job) {
+  std::vector<log::NamedDisk> own;
+  for (const Source& source : sources) {
+    if (source.log_id == job.cluster.log_id()) own.push_back({source.name, source.disk.get()});
+  }
+  job.restored = restore_from_folders(job.draft->disk(), job.cluster, own, options.use(),
+                                      env.entropy(), env.wall_clock());
+  job.reach = fmt::format("{}: up to version {}, as it was in {}", name_log(job.cluster.site),
+                          count(job.restored.sealed), job.restored.joined.source);
+  if (!job.restored.archive) return;
+  const wire::ArchiveState& state = *job.restored.archive;
+  const auto stores = archive::open_stores(state.plan(), objects::open_store_for_command);
+  for (std::size_t place = 0; place < stores.size(); ++place) {
+    job.claims.push_back({archive::url_of(state.plan(), place),
+                          archive::look_at(*stores[place], state, job.restored.history)});
   }
 }
 
 Job prepare(const Options& options, const Cluster& of_log, const std::vector<Source>& sources) {
   SystemEnv env(of_log.credentials);
-  const auto begin = [&] {
-    const NodeSpec& first = *of_log.with_role(RoleKind::kGateway).front();
-    return Job{of_log, std::make_unique<FolderDraft>(fs::absolute(options.data) / first.name)};
-  };
-  if (sources.empty()) {
-    const Place place{options.from.front(), options.region};
-    archive::Restorable newest =
-        archive::load_newest(*place.open(), archive::folder_of(of_log.site));
-    for (const std::string& site : newest.point.state().plan().sites()) {
-      require_site(of_log.sites, site);
-    }
-    Job job = begin();
-    job.reach = describe(of_log.site, newest);
-    job.lost_state = archive::find_lost_state(place.open(), newest);
-    archive::Inheritance places{place.url(), place.region};
-    look_at_other_place(newest.point, options.use(), places, job);
-    job.restored = restore_from_archive(job.draft->disk(), of_log, newest, places, options.use(),
-                                        env.entropy());
-    job.point = std::move(newest);
-    return job;
-  }
-  std::vector<log::NamedDisk> own;
-  for (const Source& source : sources) {
-    if (source.log_id == of_log.log_id()) own.push_back({source.name, source.disk.get()});
-  }
-  Job job = begin();
-  job.restored = restore_from_folders(job.draft->disk(), of_log, own, options.use(), env.entropy(),
-                                      env.wall_clock());
-  job.reach = fmt::format("{}: up to version {}, as it was in {}", name_log(of_log.site),
-                          count(job.restored.sealed), job.restored.joined.source);
-  look_at_archive(job);
+  const NodeSpec& first = *of_log.with_role(RoleKind::kGateway).front();
+  Job job{of_log, std::make_unique<FolderDraft>(fs::absolute(options.data) / first.name)};
+  sources.empty() ? prepare_from_archive(options, env.entropy(), job)
+                  : prepare_from_folders(options, sources, env, job);
   return job;
+}
+
+/// Finds any line that one of the `jobs` has, and so has another, or a log that goes on running.
+void compare_lines(const Cluster& cluster, const std::vector<Cluster>& restored,
+                   std::vector<Job>& jobs) {
+  SystemEnv env(cluster.credentials);
+  for (const Cluster& other : logs_of(cluster)) {
+    std::vector<std::string> lines;
+    const auto site_of_job = [](const Job& job) { return job.cluster.site; };
+    if (const auto job = std::ranges::find(jobs, other.site, site_of_job); job != jobs.end()) {
+      lines.assign(job->restored.lines.begin(), job->restored.lines.end());
+    } else if (std::ranges::count(restored, other.site, &Cluster::site) == 0) {
+      try {
+        lines = read_lines(env, other, kLinkPatience);
+      } catch (const Error&) {
+        spdlog::warn("{} does not answer, so its lines are not compared", name_log(other.site));
+      }
+    }
+    for (Job& job : jobs) {
+      if (job.cluster.site == other.site || !job.shared_line.empty()) continue;
+      job.shared_line = find_shared_line(job.restored, lines);
+      job.sharing_log = name_log(other.site);
+    }
+  }
 }
 
 std::string list_entries(const log::EntrySet& entries) {
@@ -248,17 +307,34 @@ void tell_of_losses(const Job& job) {
         "without. The later quotes are left out, as by an older backup.\n",
         log, joined.left_out);
   }
-  if (!job.further_place.empty()) {
-    fmt::print(
-        "{}: its archive at {} goes further than {}, and taking it over loses the rest. "
-        "Restore from there, or use --read-only.\n",
-        log, job.further_place, job.point ? "this place" : "these folders");
+  const char* source = job.point ? "this state" : "these folders";
+  for (const auto& [url, found, is_taken] : job.claims) {
+    if (found.further) {
+      fmt::print(
+          "{}: its archive at {} goes further than {}, and taking it over loses the rest. "
+          "Restore from there, or use --read-only.\n",
+          log, url, source);
+    } else if (!found.is_clear()) {
+      fmt::print(
+          "{}: its archive at {} cannot be read ({}). It may go further than {}, and a take-over "
+          "then loses the rest.\n",
+          log, url, found.why_unread, source);
+    }
   }
-  if (!job.unread_place.empty()) {
+  if (job.is_replaced) {
+    fmt::print("{}: it was founded anew, and that place has only its former log.\n", log);
+  }
+  if (job.point && job.point->later_format != 0) {
     fmt::print(
-        "{}: its archive at {} cannot be read ({}). It may go further than {}, and a take-over "
-        "then loses the rest.\n",
-        log, job.unread_place, job.why_unread, job.point ? "this place" : "these folders");
+        "{}: the backup goes on in format {}, which takes a newer release. This one leaves out all "
+        "since that upgrade.\n",
+        log, job.point->later_format);
+  }
+  if (!job.shared_line.empty()) {
+    fmt::print(
+        "{}: it has the line {}, and so has {} by now, so its quotes would be stored twice. "
+        "Restore that log from the same time too.\n",
+        log, job.shared_line, job.sharing_log);
   }
   if (!job.lost_state.empty()) {
     fmt::print("{}: {} is missing or damaged, and may hold books, alerts or the newest window.\n",
@@ -274,16 +350,43 @@ void tell_of_losses(const Job& job) {
 void fence(const Job& job) {
   if (!job.restored.archive) return;
   const wire::ArchivePlan& plan = job.restored.archive->plan();
-  for (const auto& store : archive::open_stores(plan, objects::open_store_for_command)) {
-    job.point ? archive::take_over(*store, *job.point, job.restored.lineage)
-              : archive::write_owner(*store, plan.folder(), job.restored.lineage);
+  const std::string log = name_log(job.cluster.site);
+  for (const auto& [url, found, is_taken] : job.claims) {
+    if (!is_taken) continue;
+    const auto store = objects::open_store_for_command(url, plan.region());
+    try {
+      const auto kept =
+          archive::take_over(*store, plan.folder(), job.restored.history, found.further);
+      if (kept) fmt::print("{}: `--displaced {}` restores what {} had.\n", log, *kept, url);
+    } catch (const Error& failure) {
+      if (found.why_unread.empty() || job.point) throw;
+      fmt::print("{}: {} is taken over once it is back, unless it goes further: {}.\n", log, url,
+                 failure.what());
+    }
+  }
+  if (job.point && !archive::is_at_home(job.point->point, plan.url())) {
+    fmt::print(
+        "{}: {} is now the archive's only place, and nothing in it expires. `comove archive set` "
+        "changes that.\n",
+        log, plan.url());
+  }
+}
+
+/// Until the gateway that runs has taken the folder in, `gateways found` would start an empty log.
+void await_gateway(std::vector<Job> jobs) {
+  const fs::path folder = jobs.front().draft->folder();
+  jobs.clear();
+  for (Duration left = kGatewayPatience; fs::exists(folder); left -= 50ms) {
+    if (left <= 0s) throw Error("the gateway has not taken in {}; restart it", folder.string());
+    std::this_thread::sleep_for(50ms);
   }
 }
 
 void run(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
   const std::vector<Source> sources = open_sources(options, cluster);
-  std::vector<Cluster> logs = choose_logs(options, cluster, sources);
+  const std::vector<Cluster> chosen = choose_logs(options, cluster, sources);
+  std::vector<Cluster> logs = chosen;
   std::erase_if(logs, [&](const Cluster& of_log) { return !is_due_here(options, of_log); });
   if (logs.empty()) {
     // An archive is restored by the same command on every machine.
@@ -291,9 +394,12 @@ void run(const Options& options) {
     throw Error("give --host, with the machine that {} lists for the first gateway",
                 options.cluster);
   }
+  const bool is_awaited = require_no_log_in(options.data, logs.front());
   std::vector<Job> jobs;
-  for (const Cluster& of_log : logs)
-    tell_of_losses(jobs.emplace_back(prepare(options, of_log, sources)));
+  jobs.reserve(logs.size());
+  for (const Cluster& of_log : logs) jobs.push_back(prepare(options, of_log, sources));
+  compare_lines(cluster, chosen, jobs);
+  std::ranges::for_each(jobs, tell_of_losses);
   if (!options.accepts_loss && !std::ranges::all_of(jobs, &Job::is_whole)) {
     throw Error("nothing was restored; give a copy that has what is lost, or add --accept-loss");
   }
@@ -302,6 +408,7 @@ void run(const Options& options) {
   for (const Job& job : jobs) {
     fmt::print("{}; restored into {}\n", job.reach, job.draft->folder().string());
   }
+  if (is_awaited || is_folder_in_use(options.data)) await_gateway(std::move(jobs));
   fmt::print("Start every machine, with the other gateways empty. Then run `{}`.\n",
              founding_command(options.cluster, ""));
 }
@@ -319,10 +426,15 @@ void add_restore(CLI::App& app) {
                   "of gateways' folders")
       ->required();
   command.add_option("--region", options->region, "The bucket's region")->capture_default_str();
-  command.add_option("--data", options->data, "The folder that `up` will get")->required();
+  command.add_option("--data", options->data, "The folder that `up` or the gateway will get")
+      ->required();
   command.add_option("--host", options->host, "This machine, as the cluster file names it");
   CLI::Option* site = command.add_option("--site", options->site, "Only this site's log");
   command.add_flag("--main", options->only_main, "Only the main log")->excludes(site);
+  command
+      .add_option("--displaced", options->displaced,
+                  "Take the archive's state of this number, which a take-over has hidden")
+      ->check(CLI::PositiveNumber);
   command.add_flag("--accept-loss", options->accepts_loss,
                    "Go on without what is damaged in every copy");
   CLI::Option_group& use = *command.add_option_group("use", "What the new cluster is for");

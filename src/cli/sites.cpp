@@ -71,7 +71,9 @@ void add(const Options& options) {
              founding_command(options.cluster, site.name));
   fmt::print(
       "Then start the producers of those lines with the new file. A line that another log has had "
-      "stays there, so a feed that comes from one needs a new name.\n");
+      "stays there, so a feed that comes from one needs a new name.\n"
+      "Backups, exports and upgrades need the new file too. With an archive, run `comove archive "
+      "set --to` again.\n");
 }
 
 }  // namespace

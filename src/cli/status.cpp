@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <memory>
@@ -6,6 +7,7 @@
 
 #include "cli/cluster_survey.hpp"
 #include "cli/commands.hpp"
+#include "cli/logs.hpp"
 #include "cluster/cluster_file.hpp"
 #include "monitoring/outlook.hpp"
 #include "monitoring/status_text.hpp"
@@ -65,10 +67,12 @@ void run(const Options& options) {
   } while (!is_as_expected(cluster, reports, expectation(options, reports)) && may_retry());
 
   fmt::print("{}", options.json ? status_json(reports) : status_table(reports, options.all));
+  const std::string unlisted = describe_unlisted(cluster, reports);
   if (!options.json) {
-    fmt::print("{}{}", UpgradeState(reports).text(options.cluster),
+    fmt::print("{}{}", unlisted.empty() ? UpgradeState(reports).text(options.cluster) : "",
                outlook_text(cluster, reports, options.cluster));
   }
+  if (!unlisted.empty()) spdlog::warn("this is not the whole cluster: {}", unlisted);
   if (!is_as_expected(cluster, reports, expectation(options, reports))) throw CLI::RuntimeError(1);
 }
 

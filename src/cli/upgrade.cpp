@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cli/cluster_survey.hpp"
 #include "cli/commands.hpp"
+#include "cli/logs.hpp"
 #include "client/seat_survey.hpp"
 #include "cluster/cluster_file.hpp"
 #include "monitoring/upgrade_state.hpp"
@@ -32,8 +33,12 @@ void insist(const std::function<std::string()>& attempt) {
   }
 }
 
-UpgradeState look_at(Cluster cluster, const Options& options) {
+UpgradeState look_at(const std::vector<Cluster>& logs, const Options& options) {
+  Cluster cluster = logs.front();
   std::vector<NodeReport> reports = survey_cluster(cluster);
+  std::erase_if(reports, [&](const NodeReport& report) {
+    return std::ranges::count(logs, report.spec->site, &Cluster::site) == 0;
+  });
   for (const std::string& name : options.without) {
     const NodeSpec* spec = &cluster.node(name);
     std::erase_if(reports, [&](const auto& it) { return it.spec == spec && !it.answered; });
@@ -59,7 +64,11 @@ void activate(const Cluster& cluster) {
 
 void finish(const Options& options) {
   const Cluster cluster = load_cluster(options.cluster);
-  const UpgradeState state = look_at(cluster, options);
+  const std::vector<Cluster> logs = [&] {
+    SystemEnv env(cluster.credentials);
+    return live_logs(env, cluster);
+  }();
+  const UpgradeState state = look_at(logs, options);
   if (state.goal > cluster.formats.newest) {
     throw Error("some nodes speak format {}, and this program does not: run the newer one",
                 state.goal);
@@ -72,7 +81,7 @@ void finish(const Options& options) {
     activate(cluster);
   }
   insist([&]() -> std::string {
-    const std::vector<std::string> sites = look_at(cluster, options).sites_behind;
+    const std::vector<std::string> sites = look_at(logs, options).sites_behind;
     if (sites.empty()) return {};
     return fmt::format("the main log is in format {}, and these sites follow once linked to it: {}",
                        state.goal, fmt::join(sites, ", "));

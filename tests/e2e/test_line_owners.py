@@ -29,8 +29,8 @@ def add_site(cluster):
     return before
 
 
-def stored_prices(cluster):
-    rows = cluster.run("export", "quotes").stdout.splitlines()[1:]
+def stored_prices(cluster, check=True):
+    rows = cluster.run("export", "quotes", check=check).stdout.splitlines()[1:]
     return sorted(int(row.split(",")[2]) for row in rows if ",A," in row)
 
 

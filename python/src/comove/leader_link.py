@@ -115,6 +115,15 @@ class LeaderLink:
                 "if it is the one, restart this program with its cluster file"
             )
 
+    def _refuse_drill(self, gateway: Address, news: Keepalive) -> None:
+        """A drill is meant only by a file that lists mostly its gateways."""
+        roster = news.roster if news.HasField("roster") else news.log.roster
+        seats = {Address(seat.host, seat.port) for seat in roster.seats}
+        listed = self._cluster.gateways
+        is_meant = gateway not in seats or 2 * len(seats.intersection(listed)) > len(listed)
+        if roster.lineage.restore.is_drill and not is_meant:
+            raise ConnectionError("it is a drill's, and this program's cluster file is not")
+
     def _is_stray(self, log: LogTag) -> bool:
         """A single gateway is followed only if it was restored from the very log that is known."""
         is_known = (log.identity == self._log and self._is_alone) or self._log in log.ancestors
@@ -180,9 +189,10 @@ class LeaderLink:
     async def _scout(self, address: Address) -> None:
         with contextlib.suppress(OSError, EOFError, DecodeError, Error):
             with contextlib.closing(await Link.dial(address, self._tls)) as link:
-                self._greet(link)
+                self._greet(address, link)
                 for _ in range(SCOUT_MESSAGES):
                     news = _as_told_at(address, await link.receive()).keepalive
+                    self._refuse_drill(address, news)
                     self._enter_era(news.log)
                     self._follow(news.roster)
 
@@ -214,20 +224,22 @@ class LeaderLink:
                 self._lose(gateway, f"{gateway}: {str(error) or 'no answer'}")
             await asyncio.sleep(RETRY_PAUSE_S)
 
-    def _greet(self, link: Link) -> None:
+    def _greet(self, gateway: Address, link: Link) -> None:
         hello = Hello(
             protocol=PROTOCOL,
             cluster_id=self._cluster.id,
             name="python-feed",
             purpose=Hello.FEED,
+            dialed=f"{gateway.host}:{gateway.port}",
             token=self._cluster.feed_token,
         )
         link.send(Message(hello=hello))
 
     async def _converse(self, gateway: Address, link: Link) -> None:
         """Ends only by an exception."""
-        self._greet(link)
+        self._greet(gateway, link)
         while not (message := _as_told_at(gateway, await link.receive())).HasField("refusal"):
+            self._refuse_drill(gateway, message.keepalive)
             if message.keepalive.HasField("log"):
                 self._check(message.keepalive.log)
                 self._notice_fall(gateway, message.keepalive.log.era)

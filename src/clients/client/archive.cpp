@@ -133,6 +133,15 @@ Handle Archive::summary(Each<wire::Summary> each, Done done, bool last_prices,
   return start(std::move(query), unpack, std::move(done));
 }
 
+Handle Archive::lines(Each<std::string> each, Done done) {
+  const auto unpack = [each = std::move(each)](wire::Page& page, Request&) {
+    for (std::string& line : *page.mutable_summary()->mutable_lines()) each(line);
+  };
+  wire::Query query = make_query(wire::Query::SUMMARY, {}, {}, {});
+  query.set_all_lines(true);
+  return start(std::move(query), unpack, std::move(done));
+}
+
 Handle Archive::steps(Version from, Version to, Each<wire::Step> each, Done done,
                       bool all_symbols) {
   wire::Query query = make_query(wire::Query::STEPS, from, to, {});

@@ -47,6 +47,9 @@ class Archive {
   [[nodiscard]] Handle summary(Each<wire::Summary> each, Done done, bool last_prices = false,
                                std::string_view line = {});
 
+  /// The feed lines that belong to the log, in order.
+  [[nodiscard]] Handle lines(Each<std::string> each, Done done);
+
   /// Later queries fail if the log no longer has all that it had at `summary`.
   void keep_to(const wire::Summary& summary) { kept_to_ = summary.place(); }
 

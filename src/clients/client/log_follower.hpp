@@ -112,6 +112,9 @@ class LogFollower {
   /// The newest version known to be sealed, or 0. Kept up to date only if steps are followed.
   Version newest() const { return steps_->newest(); }
 
+  /// As StepChain::lacks_window().
+  bool lacks_window() const { return steps_->lacks_window(); }
+
   /// Whether any gateway is linked.
   bool is_connected() const;
   /// As GatewayDialers::history().

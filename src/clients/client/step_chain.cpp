@@ -117,6 +117,7 @@ void StepChain::fetch(Version from, bool restarts, Version start) {
     pending_.reset();
     lacks_lead_in_ = from < start && delivered() < start;
     const bool has_hole = from < filled_from_ && !is_whole();
+    lacks_window_ = !error && (has_hole || delivered() < to);
     if (has_hole) {
       spdlog::warn("no gateway has the steps before {}: waiting for a whole window",
                    count(filled_from_));

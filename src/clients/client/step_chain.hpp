@@ -46,6 +46,9 @@ class StepChain {
   /// The newest version known to be sealed, or 0.
   Version newest() const { return newest_; }
 
+  /// Whether the gateways have answered that none has the steps of the newest window.
+  bool lacks_window() const { return lacks_window_; }
+
   /// That of the last step delivered, or 0 before a restart.
   Version delivered() const { return to_version(delivered_.version); }
 
@@ -75,6 +78,7 @@ class StepChain {
   std::chrono::seconds place_{};
   /// The last fetch failed within its lead-in, which the present must not wait for.
   bool lacks_lead_in_ = false;
+  bool lacks_window_ = false;
   /// While it catches up with history: what the steps that may still await results depend on.
   Version history_from_ = Version::max();
   /// The last step delivered. Its version is 0 before a restart.

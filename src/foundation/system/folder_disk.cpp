@@ -137,6 +137,18 @@ void move_up_published(const fs::path& folder) {
   sync_folder(folder);
 }
 
+/// Root's files would be of no use to the service that owns `model`.
+void hand_over(const fs::path& folder, const fs::path& model) {
+  struct stat owner {};
+  checked("inspect", model, [&] { return ::stat(model.c_str(), &owner); });
+  if (owner.st_uid == 0) return;
+  std::vector<fs::path> paths(fs::recursive_directory_iterator{folder}, {});
+  paths.push_back(folder);
+  for (const fs::path& path : paths) {
+    checked("hand over", path, [&] { return ::lchown(path.c_str(), owner.st_uid, owner.st_gid); });
+  }
+}
+
 class FolderDisk final : public Disk {
  public:
   FolderDisk(fs::path path, int access)
@@ -230,6 +242,16 @@ bool has_files(const fs::path& folder) {
          (fs::exists(folder) && std::ranges::any_of(fs::directory_iterator(folder), is_file));
 }
 
+bool is_folder_in_use(const fs::path& folder) {
+  return ::flock(PosixFile(folder, O_RDONLY | O_DIRECTORY).fd(), LOCK_EX | LOCK_NB) != 0;
+}
+
+void move_up_folder(const fs::path& folder) {
+  const fs::path published = folder.parent_path() / kPublished;
+  checked("rename", folder, [&] { return ::rename(folder.c_str(), published.c_str()); });
+  move_up_published(folder.parent_path());
+}
+
 FolderDraft::FolderDraft(fs::path folder)
     : folder_(std::move(folder)),
       is_new_(!fs::exists(folder_)),
@@ -248,6 +270,7 @@ FolderDraft::~FolderDraft() {
 void FolderDraft::publish() {
   const fs::path draft = folder_ / kDraft;
   const fs::path published = folder_ / kPublished;
+  if (::geteuid() == 0) hand_over(folder_, is_new_ ? folder_.parent_path() : folder_);
   checked("rename", draft, [&] { return ::rename(draft.c_str(), published.c_str()); });
   disk_.reset();
   move_up_published(folder_);

@@ -17,6 +17,13 @@ std::unique_ptr<Disk> open_folder_to_read(const std::filesystem::path& folder);
 /// Whether open_folder() would find any. Folders within it, such as `lost+found`, do not count.
 bool has_files(const std::filesystem::path& folder);
 
+/// Whether it has been opened by one of these functions, and not yet closed.
+bool is_folder_in_use(const std::filesystem::path& folder);
+
+/// Makes its files those of its parent, which the caller has open, and which has none of their
+/// names. If this is interrupted, the next open_folder() of the parent finishes it.
+void move_up_folder(const std::filesystem::path& folder);
+
 /// Files for a folder that has none, which get there all at once or not at all. They are written
 /// within it, since it may be a mount point. The folder is locked meanwhile.
 class FolderDraft {

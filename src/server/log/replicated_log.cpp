@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "log/applier.hpp"
 #include "log/archive/archiver.hpp"
+#include "log/archive/founding_check.hpp"
 #include "log/archive/joined_reader.hpp"
 #include "log/crosscheck.hpp"
 #include "log/history_repair.hpp"
@@ -210,7 +211,10 @@ class Log final : public ReplicatedLog {
     wake();
   }
 
-  void check_files() override { scrubber_.hurry(); }
+  void check_files() override {
+    scrubber_.hurry();
+    if (!member_.has_rejoined()) founding_check_.start(blobs_);
+  }
 
   wire::SeatReport report() const override {
     const Membership& members = store_.members();
@@ -223,14 +227,19 @@ class Log final : public ReplicatedLog {
                        store_.has_stored_members());
     report.set_has_rejoined(member_.has_rejoined());
     report.set_is_blank(store_.is_blank());
+    // A crash must not take it back, or most replicas could be left waiting to be refilled.
+    const MembersRecord& stored = store_.stored_vote().members;
+    const bool stays = members.is_of_earlier_release() || (stored.roster && !stored.is_refilling);
     report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
-                         members.is_seated() && !members.is_refilling());
+                         members.is_seated() && !members.is_refilling() && stays);
+    const auto objection = member_.has_rejoined() ? "" : founding_check_.objection();
     // One that is about to start again does not show the log that it will have.
     report.set_is_checked(scrubber_.has_checked() && store_.is_sure_of_damage() &&
-                          !members.is_ending());
+                          !members.is_ending() && objection);
     report.set_awaits_leader(members.awaits_leader());
     report.set_needs_restore(members.is_nameless() ? "it does not say which log it has"
                                                    : store_.damage());
+    if (report.needs_restore().empty()) report.set_needs_restore(objection.value_or(""));
     report.set_is_away(members.is_away_from_home());
     report.set_lacks_end(store_.lacks_end());
     report.set_last_term(store_.end().term);
@@ -581,6 +590,7 @@ class Log final : public ReplicatedLog {
   Reader reader_;
   std::shared_ptr<archive::Blobs> blobs_;
   archive::JoinedReader joined_;
+  archive::FoundingCheck founding_check_{env_, store_};
   Peers peers_;
   Member member_;
   Applier applier_;

@@ -123,6 +123,8 @@ TEST_F(Backups, KeepTheWayBackFromAnUpgrade) {
   const archive::Restorable found = archive::load_newest(*backup, "main");
   EXPECT_EQ(found.checkpoint.index(), before);
   EXPECT_EQ(found.passed_over, "");
+  EXPECT_EQ(found.later_format, wire::own_formats().newest + 1);
+  EXPECT_THROW(it.damage_in(backup), Error);
 }
 
 TEST_F(Backups, ReadNoEarlierQuotesAndPutBackThoseThatAreMissing) {
@@ -149,6 +151,23 @@ TEST_F(Backups, HaveAllElseIfTheArchiveHasLostAnIndex) {
     it.rig.store->objects.erase(name);
   EXPECT_EQ(back_up().damaged.at(0).object(), index);
   EXPECT_THAT(it.damage_in(backup), ElementsAre(index, archive::copy_of(index)));
+}
+
+TEST_F(Backups, MendAnIndexOfAnArchiveThatHasExpired) {
+  it.start();
+  ASSERT_TRUE(it.rig.world.run_until([&] { return it.objects(archive::kIndex).size() > 66; }, 1h));
+  archive::Restorable expired = newest();
+  archive::Blobs blobs({it.rig.store});
+  const auto first = archive::locate(blobs, it.state().root(), it.state().first_marked());
+  expired.point.mutable_state()->set_first_marked(first.run->last() + 1);
+  expired.point.mutable_state()->set_first_whole(first.run->last() + 1);
+  archive::back_up({it.rig.store}, expired, 7, backup);
+  const std::string index = it.objects(archive::kIndex).at(63);
+  for (const std::string& name : {index, archive::copy_of(index)})
+    it.rig.store->objects.erase(name);
+  EXPECT_THAT(it.damage_in(it.rig.store), Contains(index));
+  EXPECT_THAT(it.damage_in(it.rig.store, backup), IsEmpty());
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
 }
 
 /// Plays the archive's later objects to a slow reader, as of a minute later at every 20th call.
@@ -195,7 +214,9 @@ TEST_F(Backups, AnyDamageIsNamedAndIsMendedFromTheOtherPlace) {
   back_up();
   const auto sound = backup->objects;
   for (const auto& [name, content] : sound) {
+    if (name.starts_with("main/backup-")) continue;  // A ticket holds nothing.
     for (const char harm : {'f', 'c', 'a', 'm'}) {
+      if (name == "main/restore-0" && harm == 'm') continue;  // The second backup has outdone it.
       backup->objects = sound;
       if (harm == 'f') backup->damage(name);
       if (harm == 'c') backup->objects[name].pop_back();

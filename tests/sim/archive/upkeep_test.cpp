@@ -399,10 +399,28 @@ TEST(Upkeep, AnUploadThatIsCutShortLeavesNothing) {
   EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
 }
 
-wire::Lineage heir_of(const archive::Restorable& from, wire::LogIdentity identity) {
-  wire::Lineage heir = from.point.lineage();
-  heir.add_ancestors(heir.identity());
-  heir.set_identity(identity);
+TEST(Upkeep, ALosersUploadIsDeleted) {
+  Archived it(1);
+  it.start();
+  it.rig.world.run_for(2min);
+  for (const char* name : kGateways) it.machine(name).conditions.store_delay = 15s;
+  it.rig.world.run_for(3min);
+  const auto count_unused = [&] {
+    std::size_t unused = it.objects(archive::kEntries).size();
+    archive::Blobs blobs({it.rig.store});
+    archive::walk(blobs, it.state().root(), archive::reaching(0),
+                  [&](const wire::ArchiveRun&) { return --unused, true; });
+    return unused;
+  };
+  for (const char* name : kGateways) it.machine(name).conditions.store_delay = {};
+  EXPECT_TRUE(it.rig.world.run_until([&] { return count_unused() == 0; }, 5min));
+  EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
+}
+
+archive::History heir_of(const archive::Restorable& from, wire::LogIdentity identity) {
+  archive::History heir = archive::history_of(from);
+  heir.lineage.add_ancestors(heir.lineage.identity());
+  heir.lineage.set_identity(identity);
   return heir;
 }
 
@@ -420,11 +438,11 @@ TEST_P(TakeOver, LeavesTheOldClusterNothingToAddOrDelete) {
   store.before_call = [&](const std::string&) {
     if (calls++ != GetParam()) return;
     try {
-      archive::take_over(store, from, heir_of(from, 1));
+      archive::take_over(store, "main", heir_of(from, 1));
     } catch (const Error& error) {
       EXPECT_THAT(error.what(), HasSubstr("run this again"));
       from = archive::load_newest(store, "main");
-      archive::take_over(store, from, heir_of(from, 2));
+      archive::take_over(store, "main", heir_of(from, 2));
     }
   };
   it.rig.world.run_for(2min);
@@ -450,10 +468,10 @@ TEST(Upkeep, OfTwoLogsThatFindAPlaceFreeOnlyOneGetsIt) {
   bool has_come = false;
   store.before_call = [&](const std::string& name) {
     if (name == "main/restore-0" && !std::exchange(has_come, true)) {
-      archive::claim(store, "main", second);
+      archive::claim(store, "main", {second});
     }
   };
-  EXPECT_THROW(archive::claim(store, "main", first), Error);
+  EXPECT_THROW(archive::claim(store, "main", {first}), Error);
   EXPECT_EQ(archive::read_owner(store, "main")->identity(), 2U);
 }
 

@@ -360,7 +360,10 @@ TEST_F(SecondRestore, FromAFolderThatWasFilledPastTheLossReportsNone) {
 
 TEST_F(SecondRestore, FromSuchAFolderReportsDamageBeforeTheLoss) {
   EXPECT_TRUE(voids_with_hole(sealed.at(8)));
-  cluster->disk(1).flip_bit(files(1, "earlier-").at(6), 8000);
+  // The history file has the marked entries too, so one bit may cost nothing.
+  for (int bit = 8000; bit < 12'000; bit += 200) {
+    cluster->disk(1).flip_bit(files(1, "earlier-").at(6), bit);
+  }
   EXPECT_TRUE(voids(1));
 }
 

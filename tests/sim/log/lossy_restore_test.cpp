@@ -1,6 +1,4 @@
 // A restore from damaged, older and empty folders keeps all that is sound, and says if any is lost.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "base/error.hpp"
@@ -631,13 +629,10 @@ INSTANTIATE_TEST_SUITE_P(Seed, RandomLossyRestores, sim::seeds(60));
 
 using UnluckyFounding = RandomLossyRestores;
 
-TEST_P(UnluckyFounding, IsYetToStartTheLogWithoutASecondRestore) {
+TEST_P(UnluckyFounding, StartsTheLogWithoutASecondRestore) {
   join_beyond_late_damage();
   cluster->load_period = 5ms;
-  // Expected to fail, as the README's known issues say.
-  const bool starts = cluster->commits(20, 20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(starts), "starts");
-  cluster->join();
+  EXPECT_TRUE(cluster->commits(20, 20s));
   EXPECT_EQ(check(), "");
 }
 

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "roles/gateway/restore.hpp"
 #include "sim/sites/owners_rig.hpp"
 #include "sim/world/seeds.hpp"
 
@@ -207,16 +208,25 @@ TEST_F(StaleOwners, ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(split_lines(), IsEmpty()), "east-1");
 }
 
-/// A known issue, so it is expected to fail.
-TEST_F(StaleOwners, ALaterBackupOfTheMainLogIsYetToKeepItsLines) {
+TEST_F(StaleOwners, ARestoreOfALaterBackupFindsTheLineThatASiteHasTakenSince) {
   const SiteWorld::Backup early = sites.back_up("");
   ASSERT_TRUE(takes("nyse", ""));
   const SiteWorld::Backup late = sites.back_up("");
   restore("", early);
   give_lines("east", {"nyse"});
   ASSERT_TRUE(takes("nyse", "east"));
-  restore("", late);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(split_lines(), IsEmpty()), "nyse");
+  const auto restored = [&](const std::string& log, const SiteWorld::Backup& backup) {
+    Disk old(sites.world.random());
+    Disk into(sites.world.random());
+    old.restore(backup.begin()->second);
+    return restore_from_folders(into, sites.cluster.at_site(log),
+                                std::array{log::NamedDisk{"old", &old}}, RestoreUse::kTakeOver, 2,
+                                sites.world.true_time());
+  };
+  const std::set<std::string> east = restored("east", sites.back_up("east")).lines;
+  const std::vector<std::string> others(east.begin(), east.end());
+  EXPECT_EQ(find_shared_line(restored("", late), others), "nyse");
+  EXPECT_EQ(find_shared_line(restored("", early), others), "");
 }
 
 TEST_F(StaleOwners, ARestoredSiteTakesOnlyItsOldLinesUntilItHasHeardTheOthers) {

@@ -90,7 +90,7 @@ Jobs::Step RiskApi::get_book(const Call& call, Version version) {
         "no such book");
   }
   const auto [revision, is_coming] = service_.books().shown_to(call.who, head, version);
-  if (is_coming || service_.market().is_filling()) return Jobs::Wait{};
+  if (is_coming || service_.market().will_fill()) return Jobs::Wait{};
   if (!revision) return lost(call.id, version);
   json::object fields = describe(call.who, *revision->head, revision->positions, head->thing());
   fields["positions"] = risk::describe_positions(revision->positions);
@@ -113,7 +113,7 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   const auto [present, is_coming] = former ? books.at(former) : risk::Books::Found{};
   const bool is_as_expected = call.preconditions.hold(former ? books.revision_of(*former) : 0);
   // Positions that are to be replaced may never come.
-  if ((is_coming && (is_patch || !is_as_expected)) || service_.market().is_filling())
+  if ((is_coming && (is_patch || !is_as_expected)) || service_.market().will_fill())
     return Jobs::Wait{};
   if (is_patch && !present) return lost(call.id, Version::max());
   // The change carries the trades since the last, so before format 8 many must be folded first.
@@ -236,7 +236,7 @@ void RiskApi::gather(const Asker& asker, Version version,
                         [&all = heads](std::size_t at) { return all[at]->entry.attached_in(); });
     }
     if (heads.empty()) return then({}, {});
-    if (service_.market().is_filling()) return Jobs::Wait{};
+    if (service_.market().will_fill()) return Jobs::Wait{};
     std::vector<std::size_t> coming;
     std::size_t work = 0;
     const std::size_t slice = service_.is_checking() ? kPositionsBesideRules : kPositionsInASlice;

@@ -13,8 +13,11 @@ namespace {
 
 constexpr Duration kPollPeriod = 200ms;
 constexpr Duration kRetryDelay = 5s;
-/// How long each replica leaves to the one before it.
-constexpr Duration kTurn = 10s;
+/// How long each replica leaves to the one before it: twice what its own last turn took, within
+/// these.
+constexpr Duration kShortestTurn = 10s;
+constexpr Duration kLongestTurn = 1min;
+constexpr std::size_t kMaxOrphans = 64;
 constexpr std::size_t kReadBytes = 1 << 20;
 
 }  // namespace
@@ -32,10 +35,13 @@ Archiver::Archiver(Env& env, const log::Config& config, log::Store& store, log::
       lane_(env.make_lane("archive-write")) {}
 
 void Archiver::note_change(std::shared_ptr<Blobs> blobs) {
+  if (blobs != blobs_) {
+    error_.clear();
+    unconfirmed_.clear();
+  }
   blobs_ = std::move(blobs);
   changed_at_ = env_.now();
   proposal_.clear();
-  if (!blobs_) error_.clear();
   if (upload_) upload_->is_overtaken = true;
 }
 
@@ -80,7 +86,8 @@ Duration Archiver::wait_for_turn() const {
   const std::size_t seats = store_.members().seats();
   const std::size_t first = (state.uploader() + (is_level ? 1 : 0)) % seats;
   const auto place = static_cast<int>((config_.rank + seats - first) % seats);
-  return std::chrono::seconds(is_level ? state.plan().period_s() : 0) + place * kTurn;
+  return std::chrono::seconds(is_level ? state.plan().period_s() : 0) +
+         place * std::clamp(2 * last_turn_, kShortestTurn, kLongestTurn);
 }
 
 /// The replicas' own limits may have left each with another start, and the archive takes the
@@ -110,11 +117,13 @@ void Archiver::begin() {
                              first, env_.entropy());
   upload->rank = config_.rank;
   upload->is_alone = store_.members().seats() == 1;
-  upload->lineage = store_.members().lineage();
+  upload->history = {store_.members().lineage(), store_.eras()};
   upload->checkpoint = store_.checkpoints().latest();
   upload->stamp = store_.clock().stamp();
   upload->earliest = store_.clock().earliest();
+  upload->unconfirmed = unconfirmed_;
   upload_ = upload;
+  began_at_ = env_.now();
   is_busy_ = true;
   const auto send = [this, upload](Part part) {
     part.sealed = reader_.sealed_at(part.range.last);
@@ -123,7 +132,7 @@ void Archiver::begin() {
       upload->run(*blobs);
       upload->part = {};  // Freeing the entries would hold up the node's thread.
     };
-    log::attempt(*lane_, work, std::bind_front(&Archiver::finish, this, upload));
+    log::attempt(*lane_, work, std::bind_front(&Archiver::finish, this, upload, blobs_));
   };
   const bool is_thinned = first < state.first_whole();
   gather(std::make_shared<Gathering>(
@@ -133,9 +142,15 @@ void Archiver::begin() {
                 .done = send}));
 }
 
-void Archiver::finish(const std::shared_ptr<Upload>& upload, const std::string& error) {
-  if (upload->is_overtaken) return end_turn({});
+void Archiver::finish(const std::shared_ptr<Upload>& upload, const std::shared_ptr<Blobs>& blobs,
+                      const std::string& error) {
+  if (blobs != blobs_) return end_turn({});
+  unconfirmed_ = upload->unconfirmed;
+  if (unconfirmed_.size() > kMaxOrphans) unconfirmed_.erase(unconfirmed_.begin());
+  if (error.empty() && upload->trouble.empty()) last_turn_ = env_.now() - began_at_;
+  if (upload->has_yielded) return end_turn(upload->trouble);
   if (!error.empty()) return end_turn(error);
+  if (upload->is_overtaken) return end_turn(upload->trouble);
   proposal_ = upload->state.SerializeAsString();
   handlers_.propose(proposal_);
   upload->unsound ? begin_mending(*upload->unsound) : end_turn(upload->trouble);

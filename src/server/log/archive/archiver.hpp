@@ -49,7 +49,8 @@ class Archiver {
   /// Sets where the archive's marked entries and its whole ones start, while that is open.
   void find_starts(wire::ArchiveState& state) const;
   void begin();
-  void finish(const std::shared_ptr<Upload>& upload, const std::string& error);
+  void finish(const std::shared_ptr<Upload>& upload, const std::shared_ptr<Blobs>& blobs,
+              const std::string& error);
   void begin_mending(const wire::ArchiveRun& leaf);
   void gather(const std::shared_ptr<Gathering>& gathering);
   /// Stands in for the damaged entries of `range`, if the log was founded without them.
@@ -64,6 +65,11 @@ class Archiver {
   std::shared_ptr<Blobs> blobs_;
   Instant changed_at_;
   Instant retry_at_{};
+  Instant began_at_;
+  /// How long the last turn took that met no trouble.
+  Duration last_turn_{};
+  /// As in Upload.
+  std::vector<wire::ArchiveRun> unconfirmed_;
   bool is_busy_ = false;
   std::shared_ptr<Upload> upload_;
   /// The state that a finished upload has left, until the log has that or another.

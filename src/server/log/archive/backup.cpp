@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "log/archive/ownership.hpp"
+#include "log/archive/succession.hpp"
 #include "log/storage/checkpoints.hpp"
-#include "log/storage/eras.hpp"
 #include "wire/log_identity.hpp"
 
 namespace comove::archive {
@@ -35,12 +35,32 @@ void require_continued(const wire::RestorePoint& held, const Restorable& newest)
                        wire::format_identity(held.lineage().identity()),
                        wire::format_identity(log.identity())));
   }
-  const Index last = held.state().last();
-  const wire::Era era = log::era_at(log::eras_of(newest.checkpoint), last);
-  if (last > newest.checkpoint.index() ||
-      (era == 0 ? !is_same : era != wire::era_of(held.term()))) {
+  if (!has_all_of(history_of(newest), held)) {
     refuse("that backup has entries that the log lacks, as after a restore to an earlier time");
   }
+}
+
+std::string ticket_name(const std::string& folder, std::uint64_t ticket) {
+  return fmt::format("{}/backup-{}", folder, ticket);
+}
+
+/// The first from `ticket` on that no other run has, unless that saves the very same point.
+std::uint64_t take_ticket(ObjectStore& store, const wire::RestorePoint& point,
+                          std::uint64_t ticket) {
+  const std::string mark = fmt::format("{} {}\n", point.term(), point.state().last());
+  for (;; ++ticket) {
+    const std::string name = ticket_name(point.state().plan().folder(), ticket);
+    if (store.size(name)) continue;
+    store.create(name, mark);
+    const std::optional<std::string> taken = store.get(name, 0, kWholeObject);
+    if (!taken || taken->empty()) throw Error("the place does not give {} back", name);
+    if (taken == mark) return ticket;
+  }
+}
+
+/// The last entry of the newest of `points`, or 0.
+Index end_of(const std::vector<wire::RestorePoint>& points) {
+  return points.empty() ? 0 : points.front().state().last();
 }
 
 /// The entries of `leaf` from `first` on.
@@ -62,7 +82,9 @@ Part rest_of(Blobs& blobs, const wire::ArchiveRun& leaf, Index first, bool is_th
 
 class Backup {
  public:
-  Backup(const Stores& from, const Restorable& newest, const std::shared_ptr<ObjectStore>& to)
+  /// `points` are those that `to` has.
+  Backup(const Stores& from, const Restorable& newest, const std::shared_ptr<ObjectStore>& to,
+         const std::vector<wire::RestorePoint>& points)
       : newest_(newest),
         source_(newest.point.state()),
         to_(to),
@@ -72,10 +94,10 @@ class Backup {
         state_(source_) {
     state_.clear_doomed();
     state_.clear_scrubbed();
-    const std::vector<wire::RestorePoint> points = list_points(*to, source_.plan().folder());
     if (points.empty()) return;
     require_continued(points.front(), newest);
     held_ = points.front().state();
+    ticket_ = points.front().ticket();
     first_ = held_->last() + 1;
     state_.set_first_marked(held_->first_marked());
     state_.set_first_whole(std::min(held_->first_whole(), first_));
@@ -87,13 +109,17 @@ class Backup {
   }
 
   Tally run(std::uint32_t log_format) {
-    claim(*to_, source_.plan().folder(), newest_.point.lineage());
+    claim(*to_, source_.plan().folder(), history_of(newest_));
+    ticket_ = take_ticket(*to_, newest_.point, ticket_);
     copy_objects();
     add_leaves();
     if (held_) look_for_earlier();
     wire::RestorePoint point = newest_.point;
     *point.mutable_state() = state_;
     point.set_log_format(log_format);
+    point.set_ticket(ticket_);
+    require_not_overtaken();
+    if (!held_ && source_.plan().history_s() != 0) require_no_later_run();
     save_point(*to_, 0, std::move(point), newest_.checkpoint);
     return std::move(copying_.tally);
   }
@@ -102,6 +128,30 @@ class Backup {
   static Stores joined(const std::shared_ptr<ObjectStore>& first, Stores rest) {
     rest.insert(rest.begin(), first);
     return rest;
+  }
+
+  void require_not_overtaken() const {
+    if (end_of(list_points(*to_, source_.plan().folder())) == (held_ ? held_->last() : 0)) return;
+    throw Error("another backup to that place has ended meanwhile");
+  }
+
+  /// First backups start where the archive then does, so two may build other trees under the same
+  /// names. The later one goes on.
+  void require_no_later_run() const {
+    if (!to_->size(ticket_name(source_.plan().folder(), ticket_ + 1))) return;
+    throw Error("a later backup to that place has begun, and takes over from this one");
+  }
+
+  /// What has that name already, and other bytes, is of a run that was cut short or is still going.
+  void store(const Draft& object) const {
+    to_->create(object.name, object.content);
+    try {
+      if (to_->get(object.name, 0, kWholeObject) == object.content) return;
+    } catch (const ColdObject&) {  // NOLINT(bugprone-empty-catch): it is replaced.
+    }
+    require_not_overtaken();
+    require_no_later_run();
+    object.upload(*to_);
   }
 
   void start_history_at(Index first) {
@@ -171,7 +221,7 @@ class Backup {
     objects.push_back({copy_of(index.name), index.content});
     objects.push_back(std::move(index));
     for (const Draft& object : objects) {
-      object.upload(*to_);
+      store(object);
       ++copying_.tally.objects;
       copying_.tally.bytes += object.content.size();
     }
@@ -204,6 +254,7 @@ class Backup {
   std::optional<wire::ArchiveState> held_;
   wire::ArchiveState state_;
   wire::ArchiveRuns root_;
+  std::uint64_t ticket_ = 0;
   /// The first entry to add.
   Index first_ = source_.first_marked();
 };
@@ -212,7 +263,24 @@ class Backup {
 
 Tally back_up(const Stores& from, const Restorable& newest, std::uint32_t log_format,
               const std::shared_ptr<ObjectStore>& to) {
-  return Backup(from, newest, to).run(log_format);
+  const std::string& folder = newest.point.state().plan().folder();
+  for (std::vector<wire::RestorePoint> points = list_points(*to, folder);;) {
+    if (points.empty() && to->size(newest_name(folder)) && list_points(*to, folder).empty()) {
+      refuse("no restore point of that backup can be read");
+    }
+    if (end_of(points) > newest.point.state().last() && points.front().log_format() != 0 &&
+        points.front().lineage().identity() == newest.point.lineage().identity() &&
+        has_all_of(history_of(load_newest(*to, folder)), newest.point)) {
+      return {};  // A later run has done it all.
+    }
+    try {
+      return Backup(from, newest, to, points).run(log_format);
+    } catch (const Error&) {
+      // If another run has saved a point meanwhile, this one goes on from that.
+      const Index before = end_of(std::exchange(points, list_points(*to, folder)));
+      if (end_of(points) == before) throw;
+    }
+  }
 }
 
 }  // namespace comove::archive

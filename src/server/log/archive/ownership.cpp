@@ -1,6 +1,6 @@
 #include "log/archive/ownership.hpp"
 
-#include "log/archive/restore_point.hpp"
+#include "log/archive/blobs.hpp"
 #include "log/storage/blocks.hpp"
 #include "wire/log_identity.hpp"
 
@@ -11,14 +11,6 @@ std::string encode(const wire::Lineage& owner) {
   std::string content;
   log::put_block(content, owner);
   return content;
-}
-
-void require_heir(const wire::Lineage& log, const wire::Lineage& owner, const std::string& folder) {
-  if (is_or_succeeds(log, owner)) return;
-  throw Foreign("{} belongs to log {}{}, and this is log {}. Give this one a place of its own",
-                folder, wire::format_identity(owner.identity()),
-                is_or_succeeds(owner, log) ? ", which has taken it over" : "",
-                wire::format_identity(log.identity()));
 }
 
 }  // namespace
@@ -39,20 +31,12 @@ void write_owner(ObjectStore& store, const std::string& folder, const wire::Line
   Draft{owner_name(folder), encode(owner)}.upload(store);
 }
 
-bool is_or_succeeds(const wire::Lineage& log, const wire::Lineage& other) {
-  return log.identity() == other.identity() || wire::descends_from(log, other.identity());
+void create_owner(ObjectStore& store, const std::string& folder, const wire::Lineage& owner) {
+  store.create(owner_name(folder), encode(owner));
 }
 
-void claim(ObjectStore& store, const std::string& folder, const wire::Lineage& log) {
-  std::optional<wire::Lineage> owner = read_owner(store, folder);
-  if (!owner) {
-    const std::vector<wire::RestorePoint> points = list_points(store, folder);
-    if (!points.empty()) require_heir(log, points.front().lineage(), folder);
-    store.create(owner_name(folder), encode(log));
-    owner = read_owner(store, folder);
-  }
-  if (owner) require_heir(log, *owner, folder);
-  if (!owner || owner->identity() != log.identity()) write_owner(store, folder, log);
+bool is_or_succeeds(const wire::Lineage& log, const wire::Lineage& other) {
+  return log.identity() == other.identity() || wire::descends_from(log, other.identity());
 }
 
 bool are_same_place(ObjectStore& writable, ObjectStore& other, std::uint64_t entropy) {

@@ -11,7 +11,7 @@
 // block, and throw Error.
 namespace comove::archive {
 
-/// The store answers, but the folder is another log's.
+/// The store answers, but the folder is not this log's to write to.
 class Foreign : public Error {
  public:
   using Error::Error;
@@ -22,13 +22,11 @@ std::string owner_name(const std::string& folder);
 /// Empty if that object is missing or cannot be read.
 std::optional<wire::Lineage> read_owner(ObjectStore& store, const std::string& folder);
 void write_owner(ObjectStore& store, const std::string& folder, const wire::Lineage& owner);
+/// The same, unless there is one.
+void create_owner(ObjectStore& store, const std::string& folder, const wire::Lineage& owner);
 
 /// Whether `log` is `other`, or was restored from it.
 bool is_or_succeeds(const wire::Lineage& log, const wire::Lineage& other);
-
-/// Makes the folder this log's, if it is nobody's or of a log that this was restored from. Throws
-/// Foreign if it is another's. Of two logs that find it free at once, only one gets it.
-void claim(ObjectStore& store, const std::string& folder, const wire::Lineage& log);
 
 /// Whether the two are names of one place. It writes to the first for a moment.
 bool are_same_place(ObjectStore& writable, ObjectStore& other, std::uint64_t entropy);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <exception>
 #include <tuple>
 #include <utility>
 
@@ -15,6 +16,7 @@ namespace comove::archive {
 namespace {
 
 constexpr std::uint32_t kFormat = 1;
+constexpr std::size_t kPointNames = 2 * wire::kMaxSeats;
 constexpr std::size_t kMaxHeadBytes = 128 << 10;
 
 std::string point_name(const std::string& folder, std::size_t number) {
@@ -25,12 +27,14 @@ std::string format_name(const std::string& folder, std::uint32_t log_format) {
   return fmt::format("{}/restore-format-{}", folder, log_format);
 }
 
-std::string newest_name(const std::string& folder) { return folder + "/newest"; }
+std::string displaced_name(const std::string& folder, std::size_t number) {
+  return fmt::format("{}/displaced-{}", folder, number);
+}
 
 /// Points are saved before `newest`, so reading that first finds none of them behind it.
 std::vector<std::string> all_names(const std::string& folder) {
   std::vector<std::string> names{newest_name(folder)};
-  for (std::size_t i = 0; i < 2 * wire::kMaxSeats; ++i) names.push_back(point_name(folder, i));
+  for (std::size_t i = 0; i < kPointNames; ++i) names.push_back(point_name(folder, i));
   const wire::Formats own = wire::own_formats();
   for (auto format = own.oldest; format <= own.newest; ++format) {
     names.push_back(format_name(folder, format));
@@ -45,8 +49,10 @@ auto recency(const wire::RestorePoint& point) {
                     state.first_whole(), state.first_marked());
 }
 
-/// An object of a fixed name. One in cold storage is too old to matter, and counts as missing.
+/// An object of a fixed name.
 struct Slot {
+  /// Its ColdObject, if it is in cold storage.
+  std::exception_ptr cold;
   std::optional<std::string> content;
   /// Its first block, if that is sound.
   std::optional<wire::RestorePoint> point;
@@ -55,7 +61,7 @@ struct Slot {
     try {
       content = store.get(name, 0, bytes);
     } catch (const ColdObject&) {
-      return;
+      cold = std::current_exception();
     }
     if (!content) return;
     std::string_view rest = *content;
@@ -98,6 +104,8 @@ std::optional<Restorable> first_sound(ObjectStore& store,
       wire::ArchiveRuns root;
       fetch(store, point.state().root(), root);
       if (lost != nullptr && lost->state().last() != point.state().last()) found.passed_over = loss;
+      if (points.front().log_format() > own.newest)
+        found.later_format = points.front().log_format();
       return found;
     } catch (const Damage& damage) {
       if (lost != nullptr) continue;
@@ -117,11 +125,14 @@ std::string folder_of(std::string_view site) {
   return site.empty() ? "main" : fmt::format("site-{}", site);
 }
 
+std::string newest_name(const std::string& folder) { return folder + "/newest"; }
+
 void save_point(ObjectStore& store, std::size_t rank, wire::RestorePoint point,
                 const wire::LogCheckpoint& checkpoint) {
   const std::string folder = point.state().plan().folder();
   std::string name = point_name(folder, 2 * rank);
   if (point.log_format() != 0) {
+    name = point_name(folder, point.ticket() % kPointNames);
     write_point(store, format_name(folder, point.log_format()), point, checkpoint);
   } else if (const auto first = Slot(store, name).point) {
     const std::string other = point_name(folder, 2 * rank + 1);
@@ -131,13 +142,24 @@ void save_point(ObjectStore& store, std::size_t rank, wire::RestorePoint point,
   Draft{newest_name(folder), write_point(store, name, std::move(point), checkpoint)}.upload(store);
 }
 
+std::optional<wire::RestorePoint> read_last_saved(ObjectStore& store, const std::string& folder) {
+  return Slot(store, newest_name(folder)).point;
+}
+
 std::vector<wire::RestorePoint> list_points(ObjectStore& store, const std::string& folder) {
-  const std::optional<wire::Lineage> owner = read_owner(store, folder);
+  return list_points(store, folder, read_owner(store, folder));
+}
+
+std::vector<wire::RestorePoint> list_points(ObjectStore& store, const std::string& folder,
+                                            const std::optional<wire::Lineage>& owner) {
   std::vector<wire::RestorePoint> points;
+  bool knows_last_saved = false;
   for (const std::string& name : all_names(folder)) {
-    std::optional<wire::RestorePoint> point = Slot(store, name).point;
-    if (point && (!owner || is_or_succeeds(*owner, point->lineage()))) {
-      points.push_back(std::move(*point));
+    Slot slot(store, name);
+    if (name == newest_name(folder)) knows_last_saved = slot.point.has_value();
+    if (slot.cold && !knows_last_saved) std::rethrow_exception(slot.cold);
+    if (slot.point && (!owner || is_or_succeeds(*owner, slot.point->lineage()))) {
+      points.push_back(std::move(*slot.point));
     }
   }
   std::ranges::stable_sort(points, std::greater{}, recency);
@@ -145,12 +167,17 @@ std::vector<wire::RestorePoint> list_points(ObjectStore& store, const std::strin
 }
 
 std::optional<Restorable> find_newest(ObjectStore& store, const std::string& folder) {
+  return find_newest(store, folder, read_owner(store, folder));
+}
+
+std::optional<Restorable> find_newest(ObjectStore& store, const std::string& folder,
+                                      const std::optional<wire::Lineage>& owner) {
   // A running log may replace a point while it is being read.
-  for (std::vector<wire::RestorePoint> points = list_points(store, folder); !points.empty();) {
+  for (auto points = list_points(store, folder, owner); !points.empty();) {
     std::optional<Restorable> found = first_sound(store, points);
     if (found && found->passed_over.empty()) return found;
     const auto tried = recency(points.front());
-    points = list_points(store, folder);
+    points = list_points(store, folder, owner);
     if (!points.empty() && recency(points.front()) == tried) return found;
   }
   return {};
@@ -158,7 +185,36 @@ std::optional<Restorable> find_newest(ObjectStore& store, const std::string& fol
 
 Restorable load_newest(ObjectStore& store, const std::string& folder) {
   if (auto found = find_newest(store, folder)) return std::move(*found);
+  if (const std::size_t kept = count_displaced(store, folder); kept > 0) {
+    throw Error("the log that took {} over has saved nothing yet; `--displaced {}` is from before",
+                folder, kept);
+  }
   throw Error("there is no archive or backup there: it has no sound {}/restore-N", folder);
+}
+
+std::size_t keep_displaced(ObjectStore& store, const Restorable& hidden) {
+  const std::string& folder = hidden.point.state().plan().folder();
+  const std::size_t kept = count_displaced(store, folder);
+  const auto last = Slot(store, displaced_name(folder, kept)).point;
+  const bool is_repeated = last && recency(*last) == recency(hidden.point);
+  const std::size_t number = is_repeated ? kept : kept + 1;
+  write_point(store, displaced_name(folder, number), hidden.point, hidden.checkpoint);
+  return number;
+}
+
+std::size_t count_displaced(ObjectStore& store, const std::string& folder) {
+  std::size_t kept = 0;
+  while (store.size(displaced_name(folder, kept + 1))) ++kept;
+  return kept;
+}
+
+Restorable load_displaced(ObjectStore& store, const std::string& folder, std::size_t number) {
+  const std::string name = displaced_name(folder, number);
+  const Slot slot(store, name);
+  if (slot.cold) std::rethrow_exception(slot.cold);
+  std::optional<Restorable> found = slot.point ? first_sound(store, {*slot.point}) : std::nullopt;
+  if (!found) throw Error("{} is missing or damaged, or what it rests on has expired", name);
+  return std::move(*found);
 }
 
 std::vector<std::string> find_damaged_points(ObjectStore& store, const std::string& folder) {
@@ -199,9 +255,19 @@ void mend_points(ObjectStore& store, const Restorable& newest) {
   for (const std::string& name : find_damaged_points(store, folder)) store.remove(name);
 }
 
+bool is_at_home(const wire::RestorePoint& point, const std::string& url) {
+  const wire::ArchivePlan& plan = point.state().plan();
+  return point.log_format() == 0 && (url == plan.url() || url == plan.second_url());
+}
+
 wire::ArchiveState inherit(const Restorable& from, const Inheritance& places, bool is_read_only) {
   wire::ArchiveState state = from.point.state();
   wire::ArchivePlan& plan = *state.mutable_plan();
+  if (!is_read_only && !is_at_home(from.point, places.url)) {
+    plan.clear_quotes_s();
+    plan.clear_history_s();
+    state.clear_doomed();
+  }
   if (!places.keeps_both) {
     plan.set_url(places.url);
     plan.clear_second_url();
@@ -217,16 +283,6 @@ wire::ArchiveState inherit(const Restorable& from, const Inheritance& places, bo
 
 bool is_newer(const wire::RestorePoint& point, const wire::RestorePoint& other) {
   return recency(point) > recency(other);
-}
-
-/// A log checks the owner between saving a point and deleting what that no longer has.
-void take_over(ObjectStore& store, const Restorable& from, const wire::Lineage& heir) {
-  const std::string& folder = from.point.state().plan().folder();
-  write_owner(store, folder, heir);
-  if (is_newer(load_newest(store, folder).point, from.point)) {
-    throw Error(
-        "the old cluster was still adding to the archive, and no longer can: run this again");
-  }
 }
 
 }  // namespace comove::archive

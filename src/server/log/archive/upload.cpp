@@ -47,7 +47,14 @@ void note_expiry(ObjectStore& store, std::size_t rank, const wire::ArchiveState&
   saved.set_first_whole(std::max(saved.first_whole(), state.first_whole()));
   saved.set_first_marked(std::max(saved.first_marked(), state.first_marked()));
   newest->point.clear_log_format();
+  newest->point.clear_ticket();
   save_point(store, rank, newest->point, newest->checkpoint);
+}
+
+bool may_be_in_use(const wire::ArchiveRun& run, Blobs& blobs, const wire::ArchiveState& state) {
+  if (run.first() > state.last() || run.first() < state.first_marked()) return false;
+  const Located leaf = locate(blobs, state.root(), run.first());
+  return leaf.is_lost() || leaf.run->stem() == run.stem();
 }
 
 /// A note names a gateway's upload for as long as nothing can refer to it. So one that is found
@@ -68,7 +75,7 @@ class UploadNote {
 
   void remove(ObjectStore& store) const { store.remove(name_); }
 
-  /// Deletes that upload's objects, and the note.
+  /// Deletes that upload's objects, and the note. A store may bring back a note that was removed.
   void clean_up(ObjectStore& store, Blobs& blobs, const wire::ArchiveState& state) const {
     const std::optional<std::string> content = store.get(name_, 0, kWholeObject);
     if (!content) return;
@@ -80,14 +87,6 @@ class UploadNote {
   }
 
  private:
-  /// A store may bring back a note that was removed.
-  static bool may_be_in_use(const wire::ArchiveRun& run, Blobs& blobs,
-                            const wire::ArchiveState& state) {
-    if (run.first() > state.last() || run.first() < state.first_marked()) return false;
-    const Located leaf = locate(blobs, state.root(), run.first());
-    return leaf.is_lost() || leaf.run->stem() == run.stem();
-  }
-
   std::string name_;
 };
 
@@ -124,6 +123,7 @@ void Upload::go_on(Blobs& blobs) {
   }
   state.set_uploader(rank);
   try {
+    if (sees_all && !state.has_lag()) drop_losers(blobs);
     add_part(blobs, std::move(root));
   } catch (const Error& failure) {
     if (!sees_all || is_overtaken) throw;
@@ -146,7 +146,7 @@ void Upload::claim_place(const Blobs& blobs, std::size_t place) const {
                 blobs.stores().size() > 1 ? "`comove archive set` with both places fills it again"
                                           : "start anew with `comove archive off`");
   }
-  claim(store, folder, lineage);
+  claim(store, folder, history);
 }
 
 void Upload::choose_places(Blobs& blobs) {
@@ -213,7 +213,8 @@ void Upload::add_part(Blobs& blobs, wire::ArchiveRuns root) {
         note.write(*stores[place], part.range.first, stem);
         for (const Draft& object : leaf.objects) {
           object.upload(*stores[place]);
-          if (is_overtaken) throw Error("another gateway was quicker");
+          has_yielded = is_overtaken;
+          if (has_yielded) throw Error("another gateway was quicker");
         }
       } catch (const Error& failure) {
         if (refusal || is_overtaken || state.has_lag() || !may_lag(place)) throw;
@@ -231,6 +232,23 @@ void Upload::add_part(Blobs& blobs, wire::ArchiveRuns root) {
   if (refusal) let_lag(refusal->first, refusal->second);
   *state.mutable_root() = new_root;
   state.set_last(part.range.last);
+  wire::ArchiveRun& added = unconfirmed.emplace_back();
+  added.set_first(part.range.first);
+  added.set_last(part.range.last);
+  added.set_stem(stem);
+}
+
+/// A loser may have saved a restore point, so it stays until the log has a later one.
+void Upload::drop_losers(Blobs& blobs) {
+  while (!unconfirmed.empty() && unconfirmed.front().last() < state.point()) {
+    const wire::ArchiveRun& run = unconfirmed.front();
+    if (run.first() >= state.first_marked() && !may_be_in_use(run, blobs, state)) {
+      for (const auto& store : blobs.stores()) {
+        for (const char* kind : kKinds) store->remove(run.stem() + kind);
+      }
+    }
+    unconfirmed.erase(unconfirmed.begin());
+  }
 }
 
 void Upload::add_point() {
@@ -239,10 +257,10 @@ void Upload::add_point() {
   saved.set_point(state.last());
   saved.set_point_ns(count(stamp));
   *saved.mutable_kept() = checkpoint->kept();
-  *point.mutable_lineage() = lineage;
+  *point.mutable_lineage() = history.lineage;
   point.set_term(checkpoint->term());
   const Stores level = without_lagging(places_, state);
-  for (const auto& store : level) claim(*store, state.plan().folder(), lineage);
+  for (const auto& store : level) claim(*store, state.plan().folder(), history);
   for (const auto& store : level) save_point(*store, rank, point, *checkpoint);
   state = saved;
   has_new_point_ = true;
@@ -278,7 +296,7 @@ void Upload::delete_doomed() {
   };
   for (const auto& store : places_) {
     const bool is_noted = try_to_note(*store);
-    claim(*store, state.plan().folder(), lineage);
+    claim(*store, state.plan().folder(), history);
     for (const std::string& name : state.doomed()) store->remove(name);
     if (!is_noted) try_to_note(*store);
   }

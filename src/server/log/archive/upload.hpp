@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "log/archive/inspection.hpp"
+#include "log/archive/succession.hpp"
 
 namespace comove::archive {
 
@@ -23,7 +24,7 @@ struct Upload {
   std::string stem;
   std::size_t rank = 0;
   bool is_alone = false;
-  wire::Lineage lineage;
+  History history;
   /// The latest. If the part ends there, the upload also makes a restore point.
   std::shared_ptr<const wire::LogCheckpoint> checkpoint;
   UnixNanos stamp;
@@ -31,6 +32,12 @@ struct Upload {
   std::optional<UnixNanos> earliest;
   /// Another thread sets it, once the log has gone on from `state` without this upload.
   std::atomic<bool> is_overtaken = false;
+
+  /// This gateway's earlier uploads, which the log may not have taken, and afterwards this one too.
+  /// Only `first`, `last` and `stem` are set.
+  std::vector<wire::ArchiveRun> unconfirmed;
+  /// It has failed only because it was overtaken.
+  bool has_yielded = false;
 
   /// A leaf that is not released, and whose objects only the gateways can make again.
   std::optional<wire::ArchiveRun> unsound;
@@ -52,6 +59,8 @@ struct Upload {
   /// Uploads to the places that do not lag, which are those of `blobs`.
   void go_on(Blobs& blobs);
   void add_part(Blobs& blobs, wire::ArchiveRuns root);
+  /// Deletes the objects of those `unconfirmed` that have lost to another gateway's.
+  void drop_losers(Blobs& blobs);
   void add_point();
   /// All but the part. It leaves any failure in `trouble`.
   void tend(Blobs& blobs);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "log/storage/checkpoints.hpp"
+#include "wire/format.hpp"
 
 namespace comove::archive {
 namespace {
@@ -32,6 +33,45 @@ void mend_newest_index(Inspection& inspection, ObjectStore& place, const std::st
   const wire::ArchiveState& state = points.front().state();
   for (const std::string& name : {state.root().object(), copy_of(state.root().object())}) {
     inspection.check(Listed{name, {state.root()}});
+  }
+}
+
+/// The index with the children of `lost`, made again from the leaves of another tree. Empty if that
+/// lacks any of them.
+std::optional<Draft> remake_index(const wire::ArchiveRun& lost, Blobs& other,
+                                  const wire::ArchiveState& theirs) {
+  wire::ArchiveRuns root;
+  Draft index;
+  for (Index next = lost.first(); next <= lost.last();) {
+    if (next < theirs.first_marked() || next > theirs.last()) return {};
+    const Located leaf = locate(other, theirs.root(), next);
+    if (leaf.is_lost() || leaf.run->first() != next) return {};
+    index = {leaf.index_name()};
+    append(root, *leaf.run, index);
+    next = leaf.run->last() + 1;
+  }
+  return holds(index.content, lost.children()) ? std::optional(index) : std::nullopt;
+}
+
+/// A backup's tree has the same leaves as the archive's, but may group them otherwise.
+void mend_lost_indexes(Inspection& inspection, const std::shared_ptr<ObjectStore>& place,
+                       const wire::ArchiveState& state,
+                       const std::shared_ptr<ObjectStore>& source) {
+  Blobs own({place});
+  Blobs other({source});
+  std::optional<Restorable> theirs;
+  for (Index next = state.first_marked(); next <= state.last();) {
+    const Located leaf = locate(own, state.root(), next);
+    next = leaf.run->last() + 1;
+    if (!leaf.is_lost()) continue;
+    if (!theirs) theirs = find_newest(*source, state.plan().folder());
+    auto index = theirs ? remake_index(*leaf.run, other, theirs->point.state()) : std::nullopt;
+    if (!index) continue;
+    index->add_root(runs_through(own, state.root(), leaf.run->last()));
+    for (const std::string& name : {index->name, copy_of(index->name)}) {
+      Draft{name, index->content}.upload(*place);
+      inspection.tally.mended.push_back(name);
+    }
   }
 }
 
@@ -67,7 +107,11 @@ Verdict verify(const std::shared_ptr<ObjectStore>& place, const std::string& fol
   Inspection inspection(blobs, {place}, source ? Inspection::Mode::kMend : Inspection::Mode::kRead);
   if (source) mend_newest_index(inspection, *place, folder);
   Verdict verdict{load_newest(*place, folder)};
+  if (const std::uint32_t format = verdict.newest.later_format; format != 0) {
+    throw Error("{}", wire::why_unspoken(wire::own_formats(), format));
+  }
   const wire::ArchiveState& state = verdict.newest.point.state();
+  if (source) mend_lost_indexes(inspection, place, state, source);
   inspection.check(state, {0, state.last()});
   const Tally whole = inspection.tally;
   recheck(inspection, *place, folder);

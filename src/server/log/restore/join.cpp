@@ -72,12 +72,17 @@ class Copier {
   }
 
   /// Goes on beyond the checkpoint, where the first lost entry ends the log.
-  void copy_rest() {
-    for (Entry entry; (entry = entries_.take(last_.index + 1)) && !is_loss(*entry);) add(entry);
+  void copy_rest(const OnEntry& on_later) {
+    const auto take = [&](const Entry& entry) {
+      add(entry);
+      if (on_later) on_later(*entry);
+    };
+    for (Entry entry; (entry = entries_.take(last_.index + 1)) && !is_loss(*entry);) take(entry);
     // An older folder may go a little further, though nothing shows that the rest follows that.
-    while (const Entry entry = entries_.open().successor(last_)) add(entry);
+    while (const Entry entry = entries_.open().successor(last_)) take(entry);
     seal();
     joined_.last = last_;
+    joined_.eras = eras_;
   }
 
   /// As Joined::left_out.
@@ -181,7 +186,7 @@ void record_start(wire::LogHoldings& record, Index base, const EntrySet& kept) {
 }  // namespace
 
 Joined join_folders(std::span<const NamedDisk> disks, const Folder& into, const Config& config,
-                    UnixNanos now) {
+                    UnixNanos now, const OnEntry& on_later) {
   std::vector<StoppedFolder> folders;
   for (const auto& [name, disk] : disks) {
     if (folders.emplace_back(name, *disk, config).is_empty()) folders.pop_back();
@@ -207,7 +212,7 @@ Joined join_folders(std::span<const NamedDisk> disks, const Folder& into, const 
   Copier copier(folders, into, config, now, joined);
   for (const Stretch& stretch : shelved) joined.lost += copier.copy(stretch, true);
   joined.lost += copier.copy({base, covered}, false);
-  copier.copy_rest();
+  copier.copy_rest(on_later);
   joined.left_out = copier.find_left_out();
   if (!copier.has_kept_any() && !joined.left_out.empty()) {
     throw Error("no folder has a usable checkpoint or the log's first entry; use another backup");
@@ -227,6 +232,7 @@ Joined start_after(wire::LogCheckpoint checkpoint, const wire::Lineage& parent,
   Joined joined{.source = std::move(source),
                 .parent = wire::Roster{},
                 .last = {checkpoint.term(), checkpoint.index()},
+                .eras = eras_of(checkpoint),
                 .term = checkpoint.term()};
   *joined.parent->mutable_lineage() = parent;
   record_start(joined.retained, checkpoint.index(), {});

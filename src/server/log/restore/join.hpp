@@ -1,12 +1,14 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "log/storage/eras.hpp"
 #include "log/storage/segment.hpp"
 #include "wire/roster.hpp"
 
@@ -24,6 +26,7 @@ struct Joined {
   wire::LogCheckpoint checkpoint;
   /// Where the new log ends.
   Position last = kOrigin;
+  Eras eras;
   /// The highest that any folder has been in.
   Term term = kOrigin.term;
   /// The record of where it starts.
@@ -53,10 +56,13 @@ struct NamedDisk {
   Disk* disk;
 };
 
+using OnEntry = std::function<void(const wire::LogEntry&)>;
+
 /// Writes the segments and the history of the new log into the empty folder `into`. Refuses folders
-/// of two logs or of two histories, and folders from which no log can start.
+/// of two logs or of two histories, and folders from which no log can start. `on_later` gets each
+/// entry beyond the checkpoint.
 Joined join_folders(std::span<const NamedDisk> disks, const Folder& into, const Config& config,
-                    UnixNanos now);
+                    UnixNanos now, const OnEntry& on_later = {});
 
 /// The start of a log that has no entry, since all up to the checkpoint are in an archive.
 Joined start_after(wire::LogCheckpoint checkpoint, const wire::Lineage& parent, std::string source);

@@ -46,6 +46,8 @@ class LiveMarket {
   bool is_ready() const { return log_.settings() && step_ > 0s; }
   /// Whether the log has returns that it has yet to read.
   bool is_filling() const { return log_.newest() != Version{} && !newest(); }
+  /// The same, unless only new quotes can bring them, as when the archive had the last window.
+  bool will_fill() const { return is_filling() && !log_.lacks_window(); }
   /// These two may be asked once it is ready.
   const wire::Settings& settings() const { return *log_.settings(); }
   std::chrono::seconds step() const { return step_; }

@@ -62,6 +62,8 @@ void ArchiveEntry::take_change() {
   if (state.released() != 0) read_oldest();
   const Duration stay = std::chrono::seconds(state.plan().local_s());
   attachments_.set_retention({.all = {.max_age = std::max(stay, kShortestStay)}});
+  // It is behind for as long as any place is.
+  if (level_at_ && (state.point() == 0 || state.has_lag())) return;
   level_at_ = to_time(state.point() != 0 ? state.point_ns() : entry->written_ns());
 }
 

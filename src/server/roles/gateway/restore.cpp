@@ -4,10 +4,12 @@
 #include <utility>
 
 #include "catalog/archive_key.hpp"
+#include "cluster/site.hpp"
 #include "comove/record.pb.h"
 #include "market/stepper.hpp"
 #include "roles/gateway/attachments/restoring.hpp"
 #include "roles/gateway/log_config.hpp"
+#include "roles/gateway/sites/known_sites.hpp"
 #include "roles/gateway/state/ledger.hpp"
 
 namespace comove {
@@ -49,7 +51,9 @@ Restored finish(const log::Folder& into, const log::Config& config, log::Joined 
   restore.set_is_drill(use == RestoreUse::kDrill);
 
   Saved saved(joined.checkpoint);
-  Restored restored{.lineage = roster.lineage(),
+  const wire::Summary summary = summarize(joined.checkpoint);
+  Restored restored{.history = {roster.lineage(), joined.eras, joined.last.index},
+                    .lines = {summary.lines().begin(), summary.lines().end()},
                     .sealed = PriceTable(saved.ledger.book()).sealed()};
   if (const auto step = joined.last_keys.find(kStepStream); step != joined.last_keys.end()) {
     restored.sealed = std::max(restored.sealed, to_version(step->second));
@@ -66,18 +70,46 @@ Restored finish(const log::Folder& into, const log::Config& config, log::Joined 
 
 }  // namespace
 
+wire::Summary summarize(const wire::LogCheckpoint& checkpoint) {
+  wire::Summary summary;
+  if (checkpoint.index() != 0) summarize_sites(Ledger(checkpoint.state()), true, summary);
+  return summary;
+}
+
+bool is_replaced(const wire::LogCheckpoint& main, const std::string& site,
+                 const wire::Lineage& lineage) {
+  const Ledger ledger(main.state());
+  const wire::LineState* line = ledger.find_line(line_of_site(site));
+  const wire::LogIdentity known = line == nullptr ? 0 : line->site().log();
+  return known != 0 && known != wire::origin_of(lineage);
+}
+
+std::string find_shared_line(const Restored& restored, std::span<const std::string> others) {
+  const auto shared = std::ranges::find_first_of(others, restored.lines);
+  return shared == others.end() ? "" : *shared;
+}
+
 Restored restore_from_folders(Disk& into, const Cluster& cluster,
                               std::span<const log::NamedDisk> from, RestoreUse use,
                               std::uint64_t lot, UnixNanos now) {
   const log::Config config = first_gateway_of(cluster);
   const log::Folder folder(into, config.cluster_id);
-  log::Joined joined = log::join_folders(from, folder, config, now);
+  std::set<std::string> opened;
+  const auto note_line = [&](const wire::LogEntry& entry) {
+    wire::Record record;
+    if (record.ParseFromString(entry.payload()) && record.has_run() && !record.run().site()) {
+      opened.insert(record.run().line());
+    }
+  };
+  log::Joined joined = log::join_folders(from, folder, config, now, note_line);
   Saved saved(joined.checkpoint);
   std::vector<std::string> lost =
       restore_attachments(from, folder, config.cluster_id, saved.catalog);
   // An archive has those that the folders lack.
   if (saved.archive_entry().value().empty()) joined.lost_attachments = std::move(lost);
-  return finish(folder, config, std::move(joined), use, lot);
+  Restored restored = finish(folder, config, std::move(joined), use, lot);
+  restored.lines.merge(opened);
+  return restored;
 }
 
 Restored restore_from_archive(Disk& into, const Cluster& cluster, archive::Restorable from,

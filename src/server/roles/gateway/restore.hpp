@@ -2,11 +2,13 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
 #include "cluster/cluster.hpp"
-#include "log/archive/restore_point.hpp"
+#include "comove/archive.pb.h"
+#include "log/archive/succession.hpp"
 #include "log/restore/join.hpp"
 
 // Makes the folder of a log's first gateway. `cluster` is the new one, as seen from that log, and
@@ -22,12 +24,25 @@ enum class RestoreUse {
 
 struct Restored {
   log::Joined joined;
-  wire::Lineage lineage;
+  archive::History history;
+  /// The feed lines that belong to it.
+  std::set<std::string> lines;
   /// The last that it has.
   Version sealed{};
   /// The archive that the new log will write to, and so has to take over.
   std::optional<wire::ArchiveState> archive;
 };
+
+/// The `sites`, `gone_sites` and `lines` of the log that has saved this.
+wire::Summary summarize(const wire::LogCheckpoint& checkpoint);
+
+/// Whether the main log that has saved `main` knew the site by another log than that of `lineage`.
+bool is_replaced(const wire::LogCheckpoint& main, const std::string& site,
+                 const wire::Lineage& lineage);
+
+/// A line that a restored log has, and so has another, whose lines are `others`. That log has taken
+/// it since an earlier restore to before the line. Empty if there is none.
+std::string find_shared_line(const Restored& restored, std::span<const std::string> others);
 
 /// `lot` is random.
 Restored restore_from_folders(Disk& into, const Cluster& cluster,

@@ -10,6 +10,7 @@
 #include "catalog/audit.hpp"
 #include "roles/gateway/lists/list_queries.hpp"
 #include "roles/gateway/serving/entry_reader.hpp"
+#include "roles/gateway/sites/known_sites.hpp"
 #include "roles/gateway/state/past_names.hpp"
 #include "roles/gateway/state/stored_seal.hpp"
 #include "wire/result.hpp"
@@ -86,6 +87,7 @@ Handle summary(const wire::Query& query, const log::Status& status, const Ledger
     }
     ledger.book().splits().save(*summary.mutable_splits());
   }
+  summarize_sites(ledger, query.all_lines(), summary);
   summary.set_first_position(status.first);
   summary.set_last_position(status.applied);
   return reply_now(page, reply);

@@ -210,6 +210,14 @@ Ownership ownership_of(const std::string& line, const Ledger& ledger, const Clus
   return has_had(ledger.lines(), line) ? Ownership{} : ownership_at_site(line, ledger, cluster);
 }
 
+std::vector<std::string> own_lines(const Ledger& ledger) {
+  std::vector<std::string> lines;
+  for (const std::string& name : names_in(ledger.lines())) {
+    if (!has_left(ledger.lines(), name)) lines.push_back(name);
+  }
+  return lines;
+}
+
 std::string describe_waiting_lines(const Ledger& ledger, const Cluster& cluster) {
   const wire::LineClaims& standing = standing_of(ledger);
   if (cluster.site.empty()) {
@@ -359,10 +367,8 @@ bool was_told_gone(const Ledger& ledger) { return standing_of(ledger).gone(); }
 std::string line_in_two_logs(const Ledger& ledger) {
   const wire::LineClaims& told = standing_of(ledger);
   if (!told.gone()) return {};
-  for (const std::string& name : names_in(ledger.lines())) {
-    if (std::ranges::binary_search(told.names(), name) && !has_left(ledger.lines(), name)) {
-      return name;
-    }
+  for (const std::string& name : own_lines(ledger)) {
+    if (std::ranges::binary_search(told.names(), name)) return name;
   }
   return {};
 }

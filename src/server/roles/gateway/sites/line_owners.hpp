@@ -42,6 +42,9 @@ struct Ownership {
 /// Whether the log with this ledger may start a run of the line. `cluster` is seen from that log.
 Ownership ownership_of(const std::string& line, const Ledger& ledger, const Cluster& cluster);
 
+/// The feed lines that this log has had and not handed over, in order.
+std::vector<std::string> own_lines(const Ledger& ledger);
+
 /// For `status`: which new lines this log holds back, and what for. Empty if none.
 std::string describe_waiting_lines(const Ledger& ledger, const Cluster& cluster);
 

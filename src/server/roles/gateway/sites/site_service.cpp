@@ -23,13 +23,18 @@ void tell_if_stated(Link& link, const wire::Split& split) {
 
 }  // namespace
 
-void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello) {
-  require_site_name(hello.site());
+void SiteService::accept(std::unique_ptr<Link>&& link, const wire::Hello& hello, bool is_drill) {
+  std::string site = hello.site();
+  if (site.ends_with(kDrillMark)) {
+    if (!is_drill) throw Error("that site is a drill, and this main log is not");
+    site.resize(site.size() - kDrillMark.size());
+  }
+  require_site_name(site);
   if (callers_.size() == kMaxCallers) {
     throw Error("this gateway has {} callers from sites already", kMaxCallers);
   }
   const auto caller =
-      callers_.insert(callers_.end(), {std::move(link), {.line = line_of_site(hello.site())}});
+      callers_.insert(callers_.end(), {std::move(link), {.line = line_of_site(site)}});
   caller->heard_at = env_.now();
   caller->came_while_gone = is_gone(committed_, caller->session.line);
   caller->link->set_max_frame_bytes(wire::kMaxClientFrameBytes);

@@ -15,6 +15,10 @@
 
 namespace comove {
 
+/// Ends the `site` in the Hello of a drill. It is in no site's name, so older gateways refuse it
+/// too.
+inline constexpr std::string_view kDrillMark = " drill";
+
 /// The conversations of a gateway of the main log with the gateways of sites. Each of those sends
 /// the same parts, and the Leader stores the first copy. Receipts come from the committed ledger.
 ///
@@ -26,7 +30,8 @@ class SiteService {
 
   SiteService(Env& env, const Ledger& committed) : env_(env), committed_(committed) {}
 
-  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello);
+  /// Unless this log `is_drill`, it refuses a site that is one.
+  void accept(std::unique_ptr<Link>&& link, const wire::Hello& hello, bool is_drill);
 
   /// Tells the sites. `leader` is null unless this gateway leads.
   void set_leader(Leader* leader, std::uint64_t term);

@@ -8,6 +8,7 @@
 #include "base/error.hpp"
 #include "cluster/site.hpp"
 #include "roles/gateway/sites/line_owners.hpp"
+#include "roles/gateway/sites/site_service.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -22,12 +23,6 @@ constexpr Duration kRereadPause = 250ms;
 /// Parts that no replica has sent for this long are taken to be lost to all of them.
 constexpr Duration kGapPatience = 10s;
 constexpr Duration kNoticeableDelay = 2s;
-
-wire::Hello site_hello(const Cluster& cluster, const NodeSpec& spec) {
-  wire::Hello hello = cluster.at_site({}).hello(spec.name, wire::Hello::SITE);
-  hello.set_site(cluster.site);
-  return hello;
-}
 
 std::string advice_on_other_disks(const std::string& site) {
   return fmt::format(
@@ -51,11 +46,26 @@ SiteUplink::SiteUplink(Env& env, const Cluster& cluster, const NodeSpec& spec,
       log_(log),
       committed_(committed),
       level_at_(env.now()),
-      gateways_(env, cluster.at_site({}).addresses(RoleKind::kGateway), site_hello(cluster, spec),
-                [this](std::size_t rank) { return add_gateway(rank); }),
-      ticker_(env.after(kPulsePeriod, [this] { tick(); })) {}
+      name_(spec.name),
+      ticker_(env.after(kPulsePeriod, [this] { tick(); })) {
+  dial();
+}
+
+void SiteUplink::dial() {
+  const bool is_drill = log_.roster().lineage().restore().is_drill();
+  if (std::exchange(dials_as_drill_, is_drill) == is_drill && gateways_) return;
+  const Cluster main = cluster_.at_site({});
+  wire::Hello hello = main.hello(name_, wire::Hello::SITE);
+  hello.set_site(cluster_.site + std::string(is_drill ? kDrillMark : ""));
+  receipts_.clear();
+  claims_.clear();
+  gateways_.emplace(env_, main.addresses(RoleKind::kGateway), hello,
+                    [this](std::size_t rank) { return add_gateway(rank); });
+  retarget();
+}
 
 void SiteUplink::set_leader(Leader* leader) {
+  dial();
   leader_ = leader;
   confirming_.reset();
   has_taken_claims_ = false;
@@ -162,7 +172,7 @@ void SiteUplink::exchange_claims() {
   if (std::exchange(claimed_at_, committed_.claims_serial()) == committed_.claims_serial()) return;
   wire::Message message;
   *message.mutable_site()->mutable_claims() = own_claims(committed_, cluster_);
-  gateways_[target_->gateway].send(message);
+  (*gateways_)[target_->gateway].send(message);
 }
 
 void SiteUplink::offer(wire::SitePrices prices) {
@@ -172,6 +182,7 @@ void SiteUplink::offer(wire::SitePrices prices) {
 
 void SiteUplink::tick() {
   ticker_ = env_.after(kPulsePeriod, [this] { tick(); });
+  dial();
   catch_up();
   env_.metrics().set("site_linked", target_ ? 1 : 0);
   if (acknowledged_ >= committed_.site().number()) level_at_ = env_.now();
@@ -211,7 +222,7 @@ void SiteUplink::send_pulse(std::optional<wire::SitePulse> said) {
     pulse = std::move(*said);
     pulse.set_log(log_.origin());
   }
-  gateways_[target_->gateway].send(message);
+  (*gateways_)[target_->gateway].send(message);
 }
 
 std::string SiteUplink::disputed_line() const {
@@ -293,7 +304,7 @@ void SiteUplink::send(wire::SitePrices prices) {
   *message.mutable_site()->mutable_prices() = std::move(prices);
   wire::Frame frame = wire::encode(message);
   env_.metrics().add("site_bytes_sent", frame->size());
-  gateways_[target_->gateway].send(std::move(frame));
+  (*gateways_)[target_->gateway].send(std::move(frame));
 }
 
 void SiteUplink::inform_leader() {
@@ -317,7 +328,8 @@ bool SiteUplink::is_refused() const {
 
 bool SiteUplink::has_room() const {
   return target_ && log_.origin() != 0 && !is_refused() &&
-         gateways_[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
+         dials_as_drill_ == log_.roster().lineage().restore().is_drill() &&
+         (*gateways_)[target_->gateway].backlog_bytes() < kMaxBacklogBytes;
 }
 
 std::string SiteUplink::describe() const {

@@ -63,6 +63,8 @@ class SiteUplink {
     bool operator==(const Target&) const = default;
   };
 
+  /// Calls the main log, and does so anew once an empty gateway has learnt that it is a drill's.
+  void dial();
   Dialer::Handlers add_gateway(std::size_t rank);
   void take_receipt(std::size_t gateway, const wire::SiteReceipt& receipt);
   void take_split(const wire::Split& split);
@@ -109,7 +111,9 @@ class SiteUplink {
   std::optional<std::int64_t> passed_up_;
   std::string trouble_ = "no gateway has answered";
 
-  GatewayDialers gateways_;
+  std::string name_;
+  bool dials_as_drill_ = false;
+  std::optional<GatewayDialers> gateways_;
   Handle reading_;
   Handle confirming_;
   Handle ticker_;
