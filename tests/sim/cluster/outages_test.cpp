@@ -152,6 +152,20 @@ TEST(ALag, OfAnOwnerWhoIsCheckedApartIsNotToldToTheOthers) {
   EXPECT_THAT(firm.audit(), IsEmpty()) << "each lane goes on from its own version";
 }
 
+TEST(ALag, IsNotToldOfAHolderThatStatesNoProgress) {
+  TwoOwners firm(1, [](wire::CatalogChange& change) {
+    for (wire::CatalogEntry& entry : *change.mutable_writes()) {
+      if (!is_of_alpha(entry)) continue;
+      wire::RuleShard idle;
+      idle.set_holder(risk::value_in<wire::RuleShard>(&entry).holder());
+      entry.set_value(idle.SerializeAsString());
+    }
+  });
+  firm.world.run_for(risk::Progress::kMostLag + 4s);
+  EXPECT_THAT(firm.notices("ann"), IsEmpty());
+  EXPECT_EQ(firm.stopped(), "");
+}
+
 TEST(ALagSabotage, OneThatIsNotToldIsCaught) {
   const auto breaches = [](const RiskFirm::Spoiler& spoil) {
     TwoOwners firm(1, spoil);

@@ -21,7 +21,8 @@ constexpr int kQuickTries = 3;
 constexpr Duration kRefusedPause = 100ms;
 /// Once the catalog is full, changes go without outcomes for so long. They can still make room, and
 /// tell the owners that their shards lag.
-constexpr Duration kFullTime = 2s;
+constexpr Duration kFullTime = 200ms;
+constexpr Duration kComplaintPeriod = 10s;
 /// The alerts that one change records. With the least, any change fits.
 constexpr std::size_t kMostAlertsAtOnce = 8192;
 constexpr std::size_t kLeastAlertsAtOnce = 2;
@@ -69,7 +70,7 @@ wire::RuleShard Alerter::add_shard(Shard& shard, bool is_due, Draft& draft) {
   wire::RuleShard lease = shard.lease;
   lease.set_through(count(std::ranges::min(throughs)));
   if (const auto owner = std::exchange(shard.newly_costly, {})) lease.add_costly(*owner);
-  lease.set_others_through(lease.costly().empty() ? 0 : count(throughs.front()));
+  lease.set_others_through(count(throughs.front()));
   return lease;
 }
 
@@ -138,6 +139,8 @@ void Alerter::record(UnixNanos now) {
     Shard& shard = shards_.at(at);
     if (!shard.is_held() && (!may_claim(at) || !is_needed())) continue;
     wire::RuleShard lease = shard.is_held() ? add_shard(shard, is_due, draft) : shard.lease;
+    if (lease.others_through() == 0)
+      lease.set_others_through(std::max<std::int64_t>(lease.through(), 1));
     shard.is_committing |=
         !shard.is_held() || lease.SerializeAsString() != shard.lease.SerializeAsString();
     if (!shard.is_committing) continue;
@@ -166,8 +169,11 @@ void Alerter::conclude(const wire::CatalogOutcome& outcome) {
   refusals_ = is_made ? 0 : refusals_ + 1;
   refused_at_ = env_.now();
   if (!is_made && outcome.verdict() != wire::CatalogOutcome::CONFLICT) {
-    spdlog::error("the catalog has no room for what the rules have found");
+    if (env_.now() > full_until_ + kComplaintPeriod) {
+      spdlog::error("the catalog has no room for what the rules have found");
+    }
     full_until_ = env_.now() + kFullTime;
+    progress_at_ = env_.now() - 2 * kProgressPeriod;
   }
   committing_.reset();
   std::size_t claimed = 0;

@@ -18,7 +18,10 @@ void Progress::review() {
   }
   for (std::size_t at = 0; at < marks_.size(); ++at) {
     Mark& mark = marks_.at(at);
-    mark.through = through_in(leases_.at(at / kLanes), at % kLanes);
+    const wire::RuleShard& lease = leases_.at(at / kLanes);
+    // In an upgrade, a holder of release 0.8.0 records no progress where it has nothing to do.
+    const bool tells_progress = lease.holder().empty() || lease.others_through() != 0;
+    mark.through = tells_progress ? through_in(lease, at % kLanes) : newest;
     if (is_idle || mark.through >= std::min(mark.target, newest)) {
       mark.target = newest;
       mark.since = env_.now();
