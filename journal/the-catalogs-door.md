@@ -21,6 +21,11 @@ so a log that format 7 has let grow beyond all that runs without one until it sh
 Exempting folds was simpler, and would have left the room unbounded. A change's attachments may take 16 MiB, so a book that 0.8.0 has overfilled can be folded and put again.
 A fold can still fail in format 7, or if a book's positions are lost and the room is full. It is then tried alone, ever more rarely, and other books go on.
 
+**Room to revoke.** A budget can refuse what must not be refused. Some thirty users who signed out endlessly could have filled the room in which an operator ends a user's sessions.
+Once it is half full, a sign-out ends all of that user's sessions, in one entry. Likewise the oldest streams of trades are forgotten before their room fills.
+
+**On real data.** A log that 0.8.0 had burst with 77,000 rules took a change 11 s after its start, and made a checkpoint of 1,048 MiB. A book that 0.8.0 had frozen at 82,000 positions took a trade 0.7 s after `upgrade finish`.
+
 **Copies in pieces.** A gateway copied and encoded a follower's whole part of the catalog on its loop, and walked all entries to find it. With 98,000 fired rules, a publisher's restart moved the lead.
 It now keeps a shared copy of the catalog, and sends 256 KiB of it each millisecond. News waits behind that.
 

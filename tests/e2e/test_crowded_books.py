@@ -4,13 +4,15 @@ import contextlib
 import itertools
 import subprocess
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from e2e.test_trades import held, put, trade
 from support import LocalCluster, wait_for
 from support.api import ask, get
+from support.bugs import exact_timing
 from support.small_market import start_feed
 
 
@@ -106,29 +108,27 @@ def test_batches_at_once_cannot_overfill_a_book(cluster):
     put(cluster, "full")
 
 
-def test_changes_of_single_books_do_not_starve_a_batch_of_many(cluster):
-    names = [f"many-{number}" for number in range(100)]
-    put(cluster, *names)
-    stop, made = threading.Event(), []
+def test_changes_of_single_books_wait_for_a_batch_that_they_keep_overtaking(cluster):
+    put(cluster, "first", "second")
+    body = {"books": dict.fromkeys(("first", "second"), {"A": 1}), "stream": "wide", "sequence": 1}
 
-    def patch(own):
-        for value in itertools.takewhile(lambda _: not stop.is_set(), itertools.count(1)):
-            path = f"/v1/books/{own[value % len(own)]}"
-            made.append(decided(cluster, "PATCH", path, {"positions": {"B": value}}, 1)[0])
+    def patch(name, value):
+        return decided(cluster, "PATCH", f"/v1/books/{name}", {"positions": {"B": value}})[0]
 
-    def follow(value):
-        lines = "".join(f"{name},A,{value}\n" for name in names)
-        command = [cluster.binary, "books", "follow", "--cluster", cluster.file]
-        subprocess.run(command, input=lines, text=True, check=True, timeout=120)
+    def look():
+        return str(get(cluster, "/v1/views")["revision"])
 
-    with ThreadPoolExecutor(8) as pool:
-        patching = [pool.submit(patch, names[first::8]) for first in range(8)]
-        try:
-            wait_for(lambda: len(made) > 20)
-            for value in 1, 2, 3:
-                follow(value)
-        finally:
-            stop.set()
-        for each in patching:
-            each.result()
-    assert set(made) == {200} and all(held(cluster, name)["A"] == 3 for name in names)
+    for value in 1, 2:
+        seen = look()
+        assert patch("first", value) == 200
+        claimed_after = time.monotonic()
+        assert ask(cluster, "PATCH", "/v1/books", body, Seen_Revision=seen)[0] == 412
+    seen = look()
+    with ThreadPoolExecutor(1) as pool:
+        patching = pool.submit(patch, "second", 3)
+        wait([patching], timeout=0.3)
+        status = ask(cluster, "PATCH", "/v1/books", body, Seen_Revision=seen)[0]
+        with exact_timing():
+            assert time.monotonic() - claimed_after < 2.5, "the claim may have lapsed"
+        assert (status, patching.result()) == (200, 200)
+    assert held(cluster, "second") == {"OLD": 1, "A": 1, "B": 3}

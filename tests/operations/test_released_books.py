@@ -119,6 +119,13 @@ def test_a_released_cluster_keeps_its_books_rules_and_alerts(
         assert answer(cluster, "/v1/books/beta")["positions"] == seen["books"][-1] | {"C": 7}
         assert like(seen, observe(cluster, marks)) == seen
 
+        cluster.run("upgrade", "finish")
+        answer(cluster, "/v1/books", "PATCH", {"books": {"beta": {"C": 8}}})
+        answer(cluster, "/v1/books/beta", "PATCH", {"positions": {"D": 9}})
+        added = {"C": 8, "D": 9}
+        assert answer(cluster, "/v1/books/beta")["positions"] == seen["books"][-1] | added
+        assert like(seen, observe(cluster, marks)) == seen
+
 
 def set_clock_back(folder: Path, second: int) -> None:
     """Makes it that second of the small market, for the programs that are started from now on."""

@@ -8,6 +8,21 @@
 #include "wire/format.hpp"
 
 namespace comove {
+namespace {
+
+/// Nothing needs a hold, so those leave an eighth of their room to the fences that changes do need.
+bool has_room(const wire::CatalogChange& change, const Catalog& catalog, std::size_t weight) {
+  const auto is_hold = [](const wire::CatalogEntry& entry) {
+    return !entry.removed() && entry.key().starts_with(risk::kHoldPrefix);
+  };
+  if (catalog.charged_to(Room::kFences) > budget_of(Room::kFences) / weight / 8 * 7 &&
+      std::ranges::any_of(change.writes(), is_hold)) {
+    return false;
+  }
+  return catalog.has_room_for(change, weight);
+}
+
+}  // namespace
 
 void admit(wire::CatalogChange& change, const Catalog& catalog, std::size_t weight) {
   using Outcome = wire::CatalogOutcome;
@@ -17,7 +32,7 @@ void admit(wire::CatalogChange& change, const Catalog& catalog, std::size_t weig
   if (verdict == Outcome::MADE && risk::has_late_trades(change, catalog)) {
     verdict = Outcome::CONFLICT;
   }
-  if (verdict == Outcome::MADE && states_room && !catalog.has_room_for(change, weight)) {
+  if (verdict == Outcome::MADE && states_room && !has_room(change, catalog, weight)) {
     verdict = Outcome::FULL;
   }
   if (verdict == Outcome::MADE) return;

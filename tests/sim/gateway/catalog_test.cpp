@@ -440,6 +440,18 @@ TEST(Catalog, EveryKindHasABudgetAndFullRoomsRefuseOnlyTheirOwnKinds) {
   }
 }
 
+TEST(Catalog, HoldsLeaveRoomForFences) {
+  Catalog catalog = in_format_8();
+  const auto make = [&](const std::string& key) {
+    wire::CatalogChange change = write(key, "");
+    admit(change, catalog, 1024);
+    return catalog.apply(change, {}).outcomes(0).verdict();
+  };
+  for (int book = 0; book < 1000; ++book) make(fmt::format("fence/hold/{}", book));
+  EXPECT_EQ(make("fence/hold/more"), Outcome::FULL);
+  EXPECT_EQ(make("fence/restated/a"), Outcome::MADE);
+}
+
 TEST(Catalog, AVoidChangeCostsTheLogOnlyItsVerdict) {
   const Catalog catalog = in_format_8();
   const std::string large(1 << 20, 'x');

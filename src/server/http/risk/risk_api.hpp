@@ -75,6 +75,9 @@ class RiskApi {
 
   void handle_trades(const Request& request, const Asker& asker);
   Step trade(const Call& call, const risk::TradesBody& body);
+  /// As order_among_trades(), for the commit of a batch.
+  void order_among_others(const Call& call, const std::shared_ptr<const wire::Trades>& trades,
+                          Jobs::Commit& commit);
   /// Makes the trades in one book ready to be stored, or else returns what to do instead.
   std::optional<Step> prepare(const Call& call, const risk::HeadPtr& head,
                               wire::Trades::OfBook& trades);

@@ -144,6 +144,13 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     risk::add_write(commit.change, call.key, &stream)
         .set_expires_ns(count(registry_.now() + kStreamLife));
   }
+  order_among_others(call, trades, commit);
+  return commit;
+}
+
+void RiskApi::order_among_others(const Call& call,
+                                 const std::shared_ptr<const wire::Trades>& trades,
+                                 Jobs::Commit& commit) {
   commit.undoes = [this, trades](std::uint64_t revision) {
     return std::ranges::any_of(trades->books(), [&](auto& it) { return undoes(it, revision); });
   };
@@ -151,20 +158,19 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     return std::ranges::any_of(trades->books(), [&](auto& it) { return clashes(it, revision); });
   };
   commit.hold = [this, trades, key = call.key](std::uint64_t revision) {
-    const risk::Holds later(catalog(), registry_.now(), key, *trades);
+    const risk::Holds holds(catalog(), registry_.now(), key, *trades);
     wire::CatalogChange change;
     bool is_restated = false;
     for (const wire::Trades::OfBook& own : trades->books()) {
       is_restated |= risk::is_restated_after(catalog(), own.book(), revision);
       if (change.writes_size() < kMostHeld && is_traded_after(own.book(), revision) &&
           clashes(own, revision)) {
-        later.take(own.book(), change);
+        holds.take(own.book(), change);
       }
     }
     if (is_restated) risk::claim_books(key, *trades, catalog(), registry_.now(), change);
     return change;
   };
-  return commit;
 }
 
 bool RiskApi::undoes(const wire::Trades::OfBook& trades, std::uint64_t revision) {
