@@ -15,14 +15,19 @@ class TwinNumbers:
     batches on their way out, receipts on their way in."""
 
     def __init__(self) -> None:
-        self.next = 0
-        """The number after the last quote that was cut, or 0 while what follows is not known."""
+        self._next = 0
         self.last = 0
         self._resumes_after = 0
         self.acknowledged = 0
         self._unacknowledged: list[int] = []
         self._refusing = Receipt()  # The newest that had the run's refusals.
         self._own_through = self._own_refused = 0
+
+    @property
+    def next(self) -> int:
+        """The number after the last quote that was cut or that it resumes after, or 0 while what
+        follows is not known."""
+        return self._next or (self._resumes_after + 1 if self._resumes_after else 0)
 
     def check(self, numbers: Sequence[int], queued: int = 0) -> None:
         """`queued` is the last number that is on its way to add(), if any."""
@@ -36,7 +41,7 @@ class TwinNumbers:
         self.last = numbers[-1] if numbers else self.last
 
     def note_gap(self) -> None:
-        self.next = self._resumes_after = 0
+        self._next = self._resumes_after = 0
 
     def resume_after(self, number: int) -> None:
         """The source had none between this number and the first quote. Later, it does nothing."""
@@ -46,10 +51,10 @@ class TwinNumbers:
     def cut(self, quotes: int) -> tuple[int, list[int]]:
         """The `first` and the steps of a batch that has the newest so many quotes."""
         numbers = self._unacknowledged[-quotes:]
-        if not self.next and self._resumes_after:
-            self.next = min(self._resumes_after + 1, numbers[0])
-        first, self.next = self.next or numbers[0], numbers[-1] + 1
-        if self.next == first + quotes:
+        if not self._next and self._resumes_after:
+            self._next = min(self._resumes_after + 1, numbers[0])
+        first, self._next = self._next or numbers[0], numbers[-1] + 1
+        if self._next == first + quotes:
             return first, []
         return first, list(map(operator.sub, numbers, [first - 1, *numbers]))
 

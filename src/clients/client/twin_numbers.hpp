@@ -25,8 +25,11 @@ class TwinNumbers {
   /// Numbers a batch that has the oldest quotes not yet cut.
   void cut(wire::Batch& batch);
 
-  /// The number after the last quote that was cut, or 0 while it is not known what follows that.
-  std::uint64_t next() const { return next_; }
+  /// The number after the last quote that was cut or that it resumes after, or 0 while it is not
+  /// known what follows that.
+  std::uint64_t next() const {
+    return next_ == 0 && resumes_after_ != 0 ? resumes_after_ + 1 : next_;
+  }
   std::uint64_t last() const { return last_; }
   std::uint64_t acknowledged() const { return acknowledged_; }
 

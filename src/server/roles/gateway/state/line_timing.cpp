@@ -79,6 +79,13 @@ bool has_only_backlog(const wire::LineState& line) {
          line.moves() > 0 && !line.timing().keeps_pace();
 }
 
+/// Whether a run of history has had nothing to send, and has only its lag from an earlier run,
+/// which did not keep pace with the clock. That is the age of a backlog too.
+bool has_inherited_backlog(const wire::LineState& line) {
+  return !line.has_site() && line.history() && line.moves() == 0 && lag_of(line) > kMaxLag &&
+         !line.timing().keeps_pace();
+}
+
 /// A line that flows will soon confirm a leap that is real, so it can afford to be strict. History
 /// leaps all the time, and two quotes that agree are enough. Bars that have been coming at the pace
 /// of the clock need a later batch, which would refute the leap if it were wrong.
@@ -306,7 +313,8 @@ Version passed_version(const wire::LineState& line, const wire::Settings& settin
 }
 
 bool has_outlived_its_lag(const wire::LineState& line, UnixNanos clock, bool is_beside_timely) {
-  return (was_held_up(line) || (has_only_backlog(line) && is_beside_timely)) &&
+  const bool is_of_backlog = has_only_backlog(line) || has_inherited_backlog(line);
+  return (was_held_up(line) || (is_of_backlog && is_beside_timely)) &&
          clock >= last_arrival(line) + kStallPatience;
 }
 
