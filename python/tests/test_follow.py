@@ -9,7 +9,7 @@ import pytest
 import comove
 import support
 from support import json_lines, wait_for
-from support.kafka import kafka  # noqa: F401
+from support.kafka import MockKafka, kafka  # noqa: F401
 from support.nodes import NodeCluster
 
 BACK = 290
@@ -79,6 +79,15 @@ def test_a_topic_gets_each_result_and_event_under_one_key_through_kills(
     events = [(each["version"], each["id"]) for each in messages
               if each["type"] == "event" and each["version"] <= after + BACK]
     assert events and events == [(version, id) for version, _, ids in wanted for id in ids]
+
+
+def test_a_view_keeps_its_partition_when_the_topic_gets_more(cluster, tmp_path):
+    for partitions in 1, 7:
+        with MockKafka() as brokers:
+            topic = brokers.topic(partitions=partitions, name="groups")
+            cluster.run("watch", "--view", "default", "--after", cluster.after, "--to", topic.url,
+                        "--position", tmp_path / "position", "--count", 2)
+            assert topic.read(only=0) == topic.read() != []
 
 
 @pytest.mark.parametrize(("text", "cause"), [

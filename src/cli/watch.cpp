@@ -59,6 +59,7 @@ class Watcher {
   explicit Watcher(const WatchFlags& flags) : flags_(flags) {
     if (!flags.position.empty()) position_.emplace(flags.position, cluster_.id);
     if (!flags.topic.url.empty()) writer_.emplace(flags.topic);
+    if (position_ && writer_) position_->keep_partitions(*writer_);
     if (flags.alerts || flags.fill || position_ || writer_) publishers_.emplace(cluster_);
     if (flags.alerts) {
       follow_alerts();

@@ -24,7 +24,7 @@ namespace json = boost::json;
 namespace {
 
 /// The parts of a position file that have an entry for each view.
-constexpr std::array kTables{"views", "marks", "logs"};
+constexpr std::array kTables{"views", "marks", "logs", "partitions"};
 
 void write(kafka::Writer& writer, const std::string& view, const std::string& key,
            std::string text) {
@@ -73,6 +73,9 @@ PositionFile::PositionFile(std::string path, std::string cluster)
     }
     first_view_ = cell_of(saved, "first_view");
     if (saved.contains("alert")) last_alert_ = saved.at("alert").as_int64();
+    for (const auto& [topic, count] : saved.at("partitions").as_object()) {
+      partitions_[topic] = count.to_number<std::int32_t>();
+    }
   } catch (const std::exception&) {
     throw Error("{} is no position that `comove watch` has saved", path_);
   }
@@ -88,6 +91,7 @@ json::object PositionFile::read() const {
     saved = found.is_object() ? found.get_object() : json::object{};
   }
   saved.emplace("logs", json::object{});
+  saved.emplace("partitions", json::object{});
   const auto is_table = [&](const char* key) { return saved[key].is_object(); };
   if (!saved["cluster"].is_string() || !std::ranges::all_of(kTables, is_table)) {
     throw Error("{} is no position that `comove watch` has saved", path_);
@@ -123,6 +127,13 @@ void PositionFile::pass_alert(std::int64_t id) {
   has_passed_alert_ = true;
 }
 
+void PositionFile::keep_partitions(kafka::Writer& writer) {
+  topic_ = writer.topic();
+  if (partitions_.contains(*topic_)) writer.keep_to(partitions_[*topic_]);
+  partitions_[*topic_] = writer.partitions();
+  save();
+}
+
 void PositionFile::save() {
   // The file itself is replaced, so its folder holds the lock.
   const std::string folder = std::filesystem::absolute(path_).parent_path();
@@ -137,6 +148,7 @@ void PositionFile::save() {
     saved["logs"].as_object()[view] = trails_[view].log();
     if (view.empty()) saved["first_view"] = first_view_;
   }
+  if (topic_) saved["partitions"].as_object()[*topic_] = partitions_.at(*topic_);
   if (has_passed_alert_) saved["alert"] = *last_alert_;
   const std::string text = screen::compact(saved) + "\n";
   const std::string draft = path_ + ".new";

@@ -34,6 +34,8 @@ class PositionFile {
   ResultTrail& trail(const std::string& view) { return trails_[view]; }
   std::optional<std::int64_t> last_alert() const { return last_alert_; }
   void pass_alert(std::int64_t id);
+  /// Has the writer spread its views as the first to write that topic did, and saves that at once.
+  void keep_partitions(kafka::Writer& writer);
   bool has_moved() const { return !moved_.empty() || has_passed_alert_; }
 
   /// A kill or a power cut leaves the old file or the new. It writes only what has moved, so
@@ -50,6 +52,9 @@ class PositionFile {
   std::map<std::string, std::int64_t> views_;
   std::map<std::string, ResultTrail> trails_;
   std::optional<std::int64_t> last_alert_;
+  /// By topic.
+  std::map<std::string, std::int32_t> partitions_;
+  std::optional<std::string> topic_;
   /// Since it was last saved.
   std::set<std::string> moved_;
   bool has_passed_alert_ = false;

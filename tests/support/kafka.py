@@ -28,8 +28,8 @@ class Topic:
             self._producer.produce(self.name, value, partition=partition)
         assert self._producer.flush(60) == 0
 
-    def read(self):
-        """The key and the value of each message, a partition at a time."""
+    def read(self, only=None):
+        """The key and the value of each message, a partition at a time, or of `only` that one."""
         consumer = confluent_kafka.Consumer({
             "bootstrap.servers": self.brokers, "group.id": "test", "enable.auto.commit": False,
             "enable.partition.eof": True, "fetch.wait.max.ms": 5,
@@ -40,7 +40,7 @@ class Topic:
             while not (message := consumer.poll(60)).error():
                 found[message.partition()].append((message.key(), message.value()))
         consumer.close()
-        return [pair for pairs in found.values() for pair in pairs]
+        return [pair for n, pairs in found.items() if only in (None, n) for pair in pairs]
 
 
 class MockKafka:

@@ -32,14 +32,13 @@ Consumer::Consumer(const Place& place)
       asking_(place, RD_KAFKA_CONSUMER, defaults(), fixed()) {}
 
 std::int32_t Consumer::count_partitions(Duration patience) {
-  if (asking_.find_leaders(patience) == leaders_) {
-    fetching_patience_ = {};
-  } else {
+  if (asking_.find_leaders(patience) != leaders_) {
     // Left alone, it would wait a minute for a leader that hangs, and five for a new partition.
     // Each try waits longer, so that in the end one outlasts the fetch before it.
     fetching_patience_ = std::max(patience, std::min(2 * fetching_patience_, 2 * kPatience));
     leaders_ = fetching_.find_leaders(fetching_patience_);
   }
+  fetching_patience_ = {};
   return static_cast<std::int32_t>(leaders_.size());
 }
 

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <string>
 #include <string_view>
 
 #include "kafka/topic.hpp"
@@ -11,6 +13,12 @@ namespace comove::kafka {
 class Writer {
  public:
   explicit Writer(const Place& place);
+
+  const std::string& topic() const { return topic_.name(); }
+  /// How many partitions the streams are spread over: at first, all.
+  std::int32_t partitions() const { return partitions_; }
+  /// Keeps each stream where an earlier writer had it, if the topic has grown since.
+  void keep_to(std::int32_t partitions) { partitions_ = std::clamp(partitions, 1, partitions_); }
 
   /// Those of one `stream` go to one partition, and so keep their order.
   void write(std::string_view stream, std::string_view key, std::string_view value);
