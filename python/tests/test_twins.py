@@ -6,6 +6,7 @@ import subprocess
 import pytest
 
 from comove import Error, Feed
+from comove.twin_numbers import TwinNumbers
 from support import BINARY, wait_for
 from support.faithful import short_window_cluster
 
@@ -152,6 +153,14 @@ def test_only_a_twin_that_resumes_vouches_for_the_numbers_before_its_first(clust
     path = f"/v1/results/{START_NS // SECOND + 11}"
     wait_for(lambda: cluster.get(path)[0] == 200)
     assert json.loads(cluster.get(path)[1])["missing_lines"] == named
+
+
+def test_a_twin_that_resumes_knows_where_it_stands_before_its_first_quote():
+    numbers = TwinNumbers()
+    numbers.resume_after(7)
+    assert numbers.next == 8
+    numbers.note_gap()
+    assert numbers.next == 0
 
 
 def test_a_twin_that_is_misused_says_how_and_takes_nothing(cluster):

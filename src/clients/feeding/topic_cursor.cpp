@@ -51,7 +51,8 @@ bool read_notes(std::string_view text, TopicCursor& cursor) try {
       cursor.is_untried = value.as_bool();
     } else if (name == "shape") {
       cursor.shape = {json::value_to<std::string>(value.at(0)),
-                      json::value_to<std::vector<std::string>>(value.at(1))};
+                      json::value_to<std::vector<std::string>>(value.at(1)),
+                      json::value_to<std::vector<std::string>>(value.at(2))};
     } else {
       return false;
     }
@@ -67,7 +68,8 @@ std::string to_string(const TopicCursor& cursor) {
   json::object notes;
   if (cursor.is_untried) notes["untried"] = true;
   if (cursor.shape) {
-    notes["shape"] = json::array{cursor.shape->body, json::value_from(cursor.shape->fields)};
+    notes["shape"] = json::array{cursor.shape->body, json::value_from(cursor.shape->fields),
+                                 json::value_from(cursor.shape->where)};
   }
   return fmt::format("{} {} {} {}{}", to_string(cursor.read), cursor.through,
                      to_string(cursor.settled), count(cursor.after),

@@ -143,6 +143,17 @@ TEST(MessageReader, ReadsByTheShapeOfAnEarlierRunWhateverMessageComesFirst) {
   }
 }
 
+TEST(MessageReader, LeavesAnEarlierShapeOnlyIfOtherConditionsChooseAnotherKind) {
+  ReadOptions options;
+  options.where = {"symbol=A"};
+  for (const std::string_view prices : {R"("bid":4,"ask":4)", R"("price":4,"mid":5)"}) {
+    MessageReader reader{"topic", options};
+    reader.go_on_from(JsonShape{.fields = {"ts", "symbol", "price"}});
+    EXPECT_EQ(outcome(reader, fmt::format(R"({{"ts":1700000000,"symbol":"A",{}}})", prices)),
+              "1700000000000000000 A 4000000000 4000000000;");
+  }
+}
+
 TEST(MessageReader, HeedsAFlagBeforeAnEarlierShape) {
   ReadOptions options;
   options.price_column = "mid";

@@ -17,7 +17,7 @@ TEST(TopicCursor, ReadsThatOfRelease080AndWritesItAlike) {
 TEST(TopicCursor, KeepsFieldsOfAnyName) {
   TopicCursor cursor = *parse_topic_cursor(kOf080);
   cursor.is_untried = true;
-  cursor.shape = JsonShape{"a {b\n.0.", {"a {b\n.0.bid", "\"é"}};
+  cursor.shape = JsonShape{"a {b\n.0.", {"a {b\n.0.bid", "\"é"}, {"kind=quote"}};
   EXPECT_EQ(parse_topic_cursor(to_string(cursor)), cursor);
 }
 

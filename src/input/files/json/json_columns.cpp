@@ -122,7 +122,7 @@ bool JsonColumns::has_price() const {
 }
 
 JsonShape JsonColumns::shape() const {
-  JsonShape shape{body_.path()};
+  JsonShape shape{.body = body_.path(), .where = options_.where};
   for (const std::string& path : paths_) {
     if (has_usual_name(path)) shape.fields.push_back(path);
   }

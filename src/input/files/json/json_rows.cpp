@@ -136,7 +136,7 @@ class JsonRows::Converter {
 
   void find_body(std::string_view line) {
     std::optional<JsonBody> body;
-    if (earlier_ && options_.shape != Shape::kWide &&
+    if (is_bound() && options_.shape != Shape::kWide &&
         (options_.price_column + options_.bid_column + options_.ask_column).empty()) {
       body.emplace(earlier_->body);
     }
@@ -152,9 +152,21 @@ class JsonRows::Converter {
     }
   }
 
+  bool is_bound() const { return earlier_ && earlier_->where == options_.where; }
+
+  JsonColumns columns_for(Record record) const {
+    try {
+      JsonColumns columns{record, body_, options_, earlier_};
+      if (columns.lack() == Lack::kNothing || !earlier_ || is_bound()) return columns;
+    } catch (const LacksColumn&) {
+      if (is_bound()) throw;
+    }
+    return {record, body_, options_, std::nullopt};
+  }
+
   /// Heartbeats and answers to subscriptions may come before the first quote.
   bool find_columns(Record record) {
-    JsonColumns columns{record, body_, options_, earlier_};
+    JsonColumns columns = columns_for(record);
     if (columns.lack() == Lack::kNothing) {
       columns_.emplace(std::move(columns));
       return true;
