@@ -18,7 +18,7 @@ Reading showed three more: the cursor passed refused quotes, rows that waited in
 | **Fetch it again after each pause** | One rule, also for the start. A busy partition never pays. | A quiet one does. |
 
 Only the last was built. A pause is an empty fetch, a second without a message, or a new leader. Against the mock, on a busy machine, the check took 11 ms at the median and the 90th percentile of 196,
-and 54 ms at worst. That is the fetch in flight, `fetch.wait.max.ms`. A topic that is remade and outgrows the offset while librdkafka's queue hides the pause would still pass.
+and 54 ms at worst. That is the fetch in flight, `fetch.wait.max.ms`. At first librdkafka's queue [could hide the pause](bugs/kafka-remade-behind-the-queue.md).
 
 A gap in the offsets is a marker, an aborted message or compaction, and librdkafka does not show which. So `feed` asks for `cleanup.policy` at the first gap, and in a compacted topic every gap is a loss.
 

@@ -1,0 +1,16 @@
+# A Kafka partition with no quote yet had no cursor
+
+**Found by.** A model tester of the connectors, in 0.8.0.
+
+**It showed.** A first run with `--after` met no quote. The next, without the flag, stored the ten older quotes a second time. Messages that Kafka deleted between two such runs were lost unsaid.
+
+**Cause.** The cursor holds both the offset and `--after`. It was sent only once a message had given a quote, so that wrong flags would skip nothing for good.
+
+**Fix.** The start is stored at once, marked `untried`, and only moving on waits for a quote. A partition with no cursor takes `--after` from the others, which covers new partitions, lines of 0.8.0, and a kill between two cursors.
+A partition of heartbeats alone would now have stopped a run once retention passed its start. So another partition's quote also proves the flags.
+
+**Test.** `tests/kafka/test_kafka_restarts.py`, the first four.
+
+**Cost.** After a first run with wrong flags, retention can make the next ask for `--skip-lost`. 0.8.0 refuses the longer cursor.
+
+**Not chosen.** Asking the broker for the oldest offset at the start. One broker that is away would stop the run, and a compacted topic's first gap would count as a loss.

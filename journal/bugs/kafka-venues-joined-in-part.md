@@ -1,0 +1,13 @@
+# Venues in several partitions gave prices that never existed
+
+**Found by.** A model tester of the connectors, in 0.8.0.
+
+**It showed.** Two venues quoted a falling symbol, in a topic with no keys. A bid that was replaced in one partition stayed in force in the other, with no warning. Bids and asks in two partitions gave no quote at all.
+
+**Cause.** Each partition has a book of venues of its own, and nothing asked that it have all of a symbol's rows.
+
+**Fix.** `SpreadCheck` stops the run before such a quote is stored. [Why it does not join them](../kafka-spread-symbols.md).
+
+**Test.** `tests/kafka/test_kafka_venues.py`.
+
+**Cost.** Such a topic is refused. Partitions with venues read a backlog abreast, which took about 1.6 s for 480,000 messages against 1.1 s.
