@@ -145,6 +145,15 @@ def test_a_member_of_a_group_that_is_no_longer_listed_can_be_clicked(page):
     assert page.text("#group .warning") == "No longer listed."
 
 
+def test_an_emerging_group_that_opened_by_itself_closes_when_it_leaves(page):
+    page.await_text("#members", "BIG")
+    page.run(DROP_FIRST_GROUP.replace("  return message;", """
+      if (message?.type === "result") Object.assign(message, { emerging: true, groups: [] });
+      return message;"""))
+    page.await_text("#no-groups", "No new crowd")
+    assert not page.element("#group").is_displayed()
+
+
 @pytest.mark.parametrize("height", [650, 768])
 def test_price_paths_can_be_read_on_a_laptop(page, height):
     page.set_viewport(1366, height)

@@ -12,6 +12,13 @@ from support.small_market import BANKS, ENERGY, START, write_prices
 
 FEBRUARY_11_AT_15_30 = 1644611400
 
+# Rules are not checked on history, so this puts an alert into the inbox.
+ADD_ALERT = """
+const [ask, alerts] = [fetch, [arguments[0]]];
+window.fetch = async (url, options) => String(url).includes("/v1/inbox")
+  ? Response.json({ alerts, count: 1, open: 1, next: null, last: 1 }) : ask(url, options);
+"""
+
 
 def browsable(cluster):
     return json.loads(cluster.get("/v1/range")[1])
@@ -51,6 +58,17 @@ def test_a_break_up_and_a_first_version_say_what_is_on_show(page, tmp_path):
         assert page.text("#toast") == ""
         page.visit(cluster, f"?at={browsable(cluster)['first']}")
         page.await_text("#notices", "No price has moved in this window.")
+
+        # An alert of that event opens the group too.
+        first = browsable(cluster)["first"]
+        events = json.loads(cluster.get(f"/v1/events?from={first}")[1])["events"]
+        event = next(each for each in events if each["kind"] == "broke_up")
+        page.run(ADD_ALERT, {"id": 1, "burst": 1, "kind": "broke_up", "view": "default", "text": "",
+                             "version": event["version"], "group": event["id"], "state": "open"})
+        page.press("i")
+        page.click("#inbox .visit")
+        page.await_text("#members", event["sample"][0])
+        assert page.version() == event["listed_at"]
 
 
 def test_a_click_opens_the_time_when_a_groups_names_were_last_together(page, tmp_path):

@@ -136,7 +136,7 @@ def test_history_is_marked_holds_still_links_and_downloads(market, page, tmp_pat
         ("?at=1700000000000", "is not a version"),
         ("?group=x", "group, “x”, is not a number"),
         ("?cluster=0&group=1", "another cluster"),
-        ("?at=1700000000&group=1", "there were no quotes"),
+        ("?at=1700000000&group=1", "the log has no quotes for then"),
         ("?at=4000000000", "after the newest version"),
     ],
 )

@@ -101,7 +101,7 @@ def test_history_says_what_it_opens_and_counts_versions_over_a_night(page, tmp_p
         opened = START + 50_620
         wait_for(lambda: cluster.get(f"/v1/results/{opened + 500}")[0] == 200)
         page.visit(cluster, "?at=0")
-        page.await_text("#notices", "there were no quotes")
+        page.await_text("#notices", "the log has no quotes for then")
         page.press(Keys.RIGHT)
         wait_for(page.version)
         page.visit(cluster, f"?at={opened + 1}")

@@ -2,6 +2,7 @@
 
 import csv
 import itertools
+import threading
 import time
 
 import pytest
@@ -147,6 +148,31 @@ def test_a_save_of_many_books_passes_a_changed_one_and_says_where_it_stopped(pag
     page.click("#book-send")
     page.await_text("#saved-books .summary", "6 books")
     assert all("XOM" in get(cluster, f"/v1/books/{name}")["positions"] for name in names)
+
+
+def test_a_book_is_saved_and_deleted_while_it_is_traded(page, cluster):
+    put(cluster, "books/book", {"positions": {"KO": 1}})
+    page.open(cluster)
+    page.offer_positions("Symbol,Value\nXOM,5\n")
+    is_over = threading.Event()
+
+    def trade():
+        for value in itertools.takewhile(lambda _: not is_over.is_set(), itertools.count(2)):
+            ask(cluster, "PATCH", "/v1/books/book", {"positions": {"KO": value}})
+
+    trader = threading.Thread(target=trade)
+    trader.start()
+    try:
+        page.click("#use-and-save")
+        page.click("#book-send")
+        page.await_text("#saved-books .summary", "1 book")
+        assert get(cluster, "/v1/books/book")["positions"]["XOM"] == 5
+        for _ in range(2):
+            page.click("#saved-books .drop")
+        page.await_text("#saved-books .summary", "0 books")
+    finally:
+        is_over.set()
+        trader.join()
 
 
 def test_a_book_that_has_changed_is_deleted_and_its_rules_are_named(page, cluster):

@@ -108,6 +108,7 @@ def test_a_share_does_not_open_the_lists_that_the_view_had_before(cluster, name)
         assert "XOM" in str(whole.get("active", whole)), request
         assert "XOM" not in str(part.get("active", part)), request
     assert other("GET", f"/v1/sizes?view={view}")[1]["from"] == first
+    assert other("GET", f"/v1/results/{old}?or_later=true&view={view}")[1]["version"] == first
     assert other("GET", f"/v1/events?view={view}&from={old}&to={old}")[1]["events"] == []
     for kind in ("events", "results", "sizes"):
         for to in (old, resumed[-1]["version"]):

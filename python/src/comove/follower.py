@@ -210,7 +210,8 @@ class _Position:
     def __init__(self, path: Path, cluster_id: str, view: str) -> None:
         self._path, self._cluster_id, self._view = path, cluster_id, view
         with self._reading() as saved:
-            self.version = int(saved["views"][view]) if view in saved["views"] else None
+            views = saved["views"]
+            self.version: int | None = int(views[view]) if view in views else None
             self.marks: list[Mark] = [(int(version), digest, at)
                                       for version, digest, at in saved["marks"].get(view, [])]
             """Of some of the results that were handled, ever fewer with age."""

@@ -73,7 +73,7 @@ std::string describe_gap(const Gap& gap, const std::string& view) {
   };
   switch (gap.cause) {
     case Gap::Cause::kNoQuotes:
-      return because("there were no quotes");
+      return because("the log has no quotes for then");
     case Gap::Cause::kViewAbsent:
       return because("the view was not in force");
     case Gap::Cause::kJumpedOver:

@@ -5,7 +5,7 @@ import { counted, moment } from "./format.js";
 /** @import { Gap, View } from "../data/types.js" */
 
 const CAUSES = new Map([
-  ["no quotes", "there were no quotes"],
+  ["no quotes", "the log has no quotes for then"],
   ["never computed", "never computed"],
   ["view not in force", "the view was not in force"],
   ["deleted", "lost, or deleted by retention"],
