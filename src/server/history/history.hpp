@@ -79,7 +79,7 @@ class History {
   /// The next extent() of the view is read from the log.
   void forget_extent(const std::string& view) { extents_.forget(view); }
 
-  using Explained = std::function<void(std::vector<events::Gap> gaps, std::size_t holes)>;
+  using Explained = std::function<void(const std::vector<events::Gap>& gaps, std::size_t holes)>;
   /// Finds why these versions have no result, one run after the other, for a while. Calls `found`
   /// with the gaps in order and with how many runs they are of, or else calls `failed`.
   void explain_holes(const Subject& subject, std::vector<Run> holes, Explained found, Reply failed);

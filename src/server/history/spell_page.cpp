@@ -68,7 +68,7 @@ void describe_page(History& history, const Range& range, SpellPage page, std::si
     covered.from = std::min(range.to, page.runs.empty() ? range.to : page.runs.back().from);
   }
   std::vector<Run> holes = holes_in(covered, page.runs);
-  const auto send = [=, page = std::move(page)](std::vector<Gap> gaps,
+  const auto send = [=, page = std::move(page)](const std::vector<Gap>& gaps,
                                                 std::size_t explained) mutable {
     if (explained < holes.size()) end_at(page, holes[explained].to, page.runs, range.step);
     holes.resize(explained);

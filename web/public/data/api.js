@@ -15,7 +15,7 @@ const PATIENCE_MS = 10_000;
 /** A publisher that takes this long may be paused, so the next is asked too. It doubles each time. */
 const HEDGE_MS = 500;
 /** How often a change is sent again because another request came before it. */
-const MAX_RACES = 20;
+const MAX_RACES = 200;
 
 const FORBIDDEN = 403;
 export const [SIGNED_OUT, NOT_FOUND, OTHER_CLUSTER, CHANGED] = [401, 404, 409, 412];
@@ -346,30 +346,14 @@ export class Api {
     await this.#change(path, { method: "PATCH", body: JSON.stringify(body) }, query);
   }
 
-  /** @type {(path: string) => Promise<void>} */
-  async drop(path) {
-    await this.overwrite(path, { method: "DELETE" }).catch((error) => {
-      if (!isRefusal(error, NOT_FOUND)) throw error;
-    });
+  /** @type {(path: string, body: object) => Promise<void>} Whatever is there, or has been traded. */
+  async replace(path, body) {
+    await this.#change(path, { method: "PUT", body: JSON.stringify(body) });
   }
 
-  /**
-   * Changes what is there now, which trades may be changing all the time. The condition keeps a
-   * copy that a paused publisher takes later from undoing a newer change.
-   * @type {(path: string, change: Change) => Promise<Blob>}
-   */
-  async overwrite(path, change) {
-    for (let races = 0; ; races += 1) {
-      const { revision } = await this.json(
-        path,
-        path.startsWith("/v1/books/") ? { brief: "true" } : {},
-      );
-      try {
-        return await this.#change(path, { ...change, headers: { "If-Match": `"${revision}"` } });
-      } catch (error) {
-        if (!isRefusal(error, CHANGED) || races === MAX_RACES) throw error;
-      }
-    }
+  /** @type {(path: string) => Promise<void>} */
+  async drop(path) {
+    await this.#change(path, { method: "DELETE" });
   }
 
   /**

@@ -87,8 +87,8 @@ export class RiskApi {
 
   /** @type {(name: string, body: object, replaces: boolean) => Promise<unknown>} */
   putBook(name, body, replaces) {
-    const [path, change] = [pathOf("books", name), { method: "PUT", body: JSON.stringify(body) }];
-    return replaces ? this.#api.overwrite(path, change) : this.#api.put(path, body);
+    const path = pathOf("books", name);
+    return replaces ? this.#api.replace(path, body) : this.#api.put(path, body);
   }
 
   /** @type {(view: string, version: number, asked: RankingAsked, limit: number) => Promise<Ranking>} */
