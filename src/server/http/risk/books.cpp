@@ -58,7 +58,14 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
     return read(asker, [=, this] { return get_book(call, version); });
   }
   if (given) throw Error("a change applies from the next version; leave out version");
-  if (call.is_delete) return change(asker, call, [=, this] { return drop_book(call); });
+  const auto change_in_turn = [&](Jobs::Attempt attempt) {
+    change(asker, call,
+           [this, id = call.id, came_in = catalog().revision(), attempt = std::move(attempt)] {
+             return risk::is_claimed(id, came_in, catalog(), registry_.now()) ? Jobs::Wait{}
+                                                                              : attempt();
+           });
+  };
+  if (call.is_delete) return change_in_turn([=, this] { return drop_book(call); });
   const bool is_patch = request.method() == Verb::patch;
   risk::BookBody body = risk::parse_book(request.body());
   if (!body.positions && !is_patch) throw Error("positions is missing; a PUT gives the whole book");
@@ -67,8 +74,7 @@ void RiskApi::handle_book(const Request& request, const Target& target, const Ca
         Status::payload_too_large, "shares",
         fmt::format("a book has at most {} shares; share it with a team", kMostShares)));
   }
-  change(asker, call,
-         [=, this, body = std::move(body)] { return change_book(call, body, is_patch); });
+  change_in_turn([=, this, body = std::move(body)] { return change_book(call, body, is_patch); });
 }
 
 json::object RiskApi::describe(const users::Caller& who, const risk::BookHead& head,
@@ -90,7 +96,7 @@ Jobs::Step RiskApi::get_book(const Call& call, Version version) {
         "no such book");
   }
   const auto [revision, is_coming] = service_.books().shown_to(call.who, head, version);
-  if (is_coming || service_.market().is_filling()) return Jobs::Wait{};
+  if (is_coming || service_.market().will_fill()) return Jobs::Wait{};
   if (!revision) return lost(call.id, version);
   json::object fields = describe(call.who, *revision->head, revision->positions, head->thing());
   fields["positions"] = risk::describe_positions(revision->positions);
@@ -113,7 +119,7 @@ Jobs::Step RiskApi::change_book(const Call& call, const risk::BookBody& body, bo
   const auto [present, is_coming] = former ? books.at(former) : risk::Books::Found{};
   const bool is_as_expected = call.preconditions.hold(former ? books.revision_of(*former) : 0);
   // Positions that are to be replaced may never come.
-  if ((is_coming && (is_patch || !is_as_expected)) || service_.market().is_filling())
+  if ((is_coming && (is_patch || !is_as_expected)) || service_.market().will_fill())
     return Jobs::Wait{};
   if (is_patch && !present) return lost(call.id, Version::max());
   // The change carries the trades since the last, so before format 8 many must be folded first.
@@ -188,7 +194,7 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
       fence_late_batches(catalog(), registry_.now(), commit.change);
     }
   }
-  risk::release(call.id, call.key, catalog(), commit.change);
+  risk::Holds(catalog(), registry_.now(), call.key).release(call.id, commit.change);
   std::optional<risk::Traded> own;
   if (set != nullptr) own.emplace().add(risk::pack(risk::by_symbol(*set, books.aliases())));
   // Trades that the book's entry has taken in are left to that entry's revision.
@@ -197,23 +203,28 @@ void RiskApi::order_among_trades(const Call& call, const risk::Values* set, bool
       return !own || own->has_any_of(*trade.positions);
     });
   };
-  commit.clashes = [&books, id = call.id](std::uint64_t revision) {
-    const risk::HeadPtr head = books.head_of(id);
-    return head && (!books.trades_after(id, revision).empty() ||
-                    (head->book.through() != 0 && head->revision > revision));
+  commit.clashes = [this, id = call.id](std::uint64_t revision) {
+    return is_traded_after(id, revision);
   };
   commit.hold = [this, &books, call](std::uint64_t /*revision*/) {
     wire::CatalogChange change;
     if (call.preconditions.hold(books.revision_of(*books.head_of(call.id)))) {
-      risk::hold(call.id, call.key, catalog(), registry_.now(), change);
+      risk::Holds(catalog(), registry_.now(), call.key).take(call.id, change);
     }
     return change;
   };
 }
 
+bool RiskApi::is_traded_after(const std::string& id, std::uint64_t revision) {
+  const risk::HeadPtr head = service_.books().head_of(id);
+  return head && (!service_.books().trades_after(id, revision).empty() ||
+                  (head->book.through() != 0 && head->revision > revision));
+}
+
 void RiskApi::gather(const Asker& asker, Version version,
                      const std::function<bool(const risk::BookHead&)>& filter,
-                     const std::function<Step(std::vector<RevisionPtr>, json::array)>& then) {
+                     const std::function<Step(std::vector<RevisionPtr>, json::array)>& then,
+                     const std::function<void(const RevisionPtr&)>& each) {
   struct Gathering {
     std::vector<risk::HeadPtr> heads;
     std::vector<RevisionPtr> found;
@@ -235,6 +246,7 @@ void RiskApi::gather(const Asker& asker, Version version,
                         [&all = heads](std::size_t at) { return all[at]->entry.attached_in(); });
     }
     if (heads.empty()) return then({}, {});
+    if (service_.market().will_fill()) return Jobs::Wait{};
     std::vector<std::size_t> coming;
     std::size_t work = 0;
     const std::size_t slice = service_.is_checking() ? kPositionsBesideRules : kPositionsInASlice;
@@ -242,12 +254,11 @@ void RiskApi::gather(const Asker& asker, Version version,
       const auto [revision, is_coming] = books.shown_to(who, heads[open.back()], version);
       if (is_coming) coming.push_back(open.back());
       found[open.back()] = revision;
+      if (revision && each) each(revision);
       work += revision ? revision->positions.size() : kComingWeight;
     }
     open.insert(open.end(), coming.rbegin(), coming.rend());
-    if (!open.empty() || service_.market().is_filling()) {
-      return Jobs::Wait{.is_pause = work >= slice};
-    }
+    if (!open.empty()) return Jobs::Wait{.is_pause = work >= slice};
     json::array unread;
     for (std::size_t at = 0; at < heads.size(); ++at) {
       // It may have been unshared while others were being read.
@@ -266,16 +277,20 @@ void RiskApi::gather(const Asker& asker, Version version,
 void RiskApi::list_books(const Target& target, const Asker& asker) {
   const users::Caller& who = asker.who;
   const bool only_own = target.choice("mine", "false", "true");
+  const auto texts = std::make_shared<absl::flat_hash_map<const risk::Revision*, std::string>>();
   gather(
       asker, Version::max(),
       [=](const risk::BookHead& head) { return !only_own || head.book.owner() == who.name; },
-      [=, this](const std::vector<RevisionPtr>& books, json::array unread) {
-        json::object fields;
-        fields["books"] = screen::array_of(books, [&](const RevisionPtr& book) {
-          return describe(who, *book->head, book->positions, book->head->thing());
-        });
-        fields["lost"] = std::move(unread);
-        return json_response(screen::compact(fields));
+      [=](const std::vector<RevisionPtr>& books, json::array unread) {
+        std::vector<std::string_view> own;
+        own.reserve(books.size());
+        for (const RevisionPtr& book : books) own.emplace_back(texts->at(book.get()));
+        return json_response(fmt::format(R"({{"books":[{}],"lost":{}}})", fmt::join(own, ","),
+                                         screen::compact(std::move(unread))));
+      },
+      [=, this](const RevisionPtr& book) {
+        (*texts)[book.get()] =
+            screen::compact(describe(who, *book->head, book->positions, book->head->thing()));
       });
 }
 
