@@ -1,0 +1,9 @@
+# A book in pence or millions, or with a multiplier, was misread
+
+**Found by** a tester (a model) of release 0.8.0. `Price (GBp)`, `Value (USDm)` and `Point Value` made positions 50 to a million times off.
+
+**Cause.** Only listed units and multipliers were refused.
+
+**Fix.** [What is not known to be harmless](../two-readers-of-positions.md) is refused, and asked about on the screen.
+
+**Cost.** Reading 10 rows took 23 and 28 ms against 24, and 100,000 rows 858 and 887 against 827. **Test.** `tests/browser/test_one_reading.py`.
