@@ -34,6 +34,7 @@ For that, a shard with nothing to do now records its progress too.
 
 - At first only rules on groups and deviations were told of a closed market. A rule on money then passed against prices whose line was dead.
 - At first both lanes had one version in the lease. On real processes the modest owner's alerts came in time, and she was still told `behind` for as long as the other lagged.
+- The books of a rule on every book at first left a stale view to the rule itself. But the silence may be one publisher's alone, so they now hold their shard back until the rule has told.
 - In a rolling upgrade, owners were told `behind` for the idle shards of a 0.8.0 publisher. A lease without `others_through` is now not judged.
 - The first test of a lag dropped the holder's messages. That stalls the link, so its beats stopped too, and each successor met the same end. It now makes the changes conflict.
 - A test of the simulator asserted the first bug: that an owner hears nothing of versions that are skipped after a usual close.

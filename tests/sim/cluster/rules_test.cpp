@@ -209,6 +209,22 @@ TEST_F(Rules, OnEveryBookOfAListMissNoVersionAsAPublisherFails) {
   EXPECT_THAT(faults("all", 2s), IsEmpty());
 }
 
+TEST_F(Rules, OnEveryBookTellIfOnePublisherAloneLacksTheirViewsResults) {
+  wire::ListView list = *lists::find_view(firm_.catalog(), "list");
+  list.set_owner("user:bob");
+  firm_.write(lists::kViewPrefix + "list", &list);
+  for (int number = 0; number < 24; ++number) put_book(fmt::format("{}@user:bob", number), {});
+  put_rule("all", bob({}), "", "list");
+  EXPECT_THAT(faults("all"), IsEmpty());
+  const std::string holder = firm_.holder(risk::shard_of("list")).host();
+  const std::string deaf = kHosts.at(holder == kHosts[0] ? 1 : 0);
+  world_.network().inspector = [&](auto&, auto& to, wire::Message& message) {
+    return to != deaf || message.lists().empty();
+  };
+  EXPECT_THAT(faults("all", risk::Progress::kMostLag + 5s), ElementsAre("behind"));
+  world_.network().inspector = nullptr;
+}
+
 TEST_F(Rules, DoNotEndAgainWhatALostLogMayHaveEnded) {
   put_book(kBobs, {});
   put_rule("own", bob({}), kBobs);

@@ -268,12 +268,23 @@ std::optional<std::string> Evaluation::costly_owner() const {
 }
 
 std::optional<Version> Evaluation::through() {
+  // A rule's parts follow each other.
+  std::pair<std::string_view, bool> last;
+  const auto has_told = [&](std::string_view id, const Rule& rule) {
+    if (std::exchange(last.first, id) != id) {
+      last.second =
+          state_of(sources_.catalog, std::string{id}, rule.revision).interrupted_from() != 0;
+    }
+    return last.second;
+  };
   std::optional<Version> least;
   for (const auto& [id, rules] : rules_) {
     View& view = view_of(id);
     const bool is_stale = is_silent(id, view);
     for (const auto& rule : rules) {
-      if (!is_own(rule.second) || (is_stale && is_part(rule.first))) continue;
+      if (!is_own(rule.second)) continue;
+      // Unless their rule has told of the silence, it may be this publisher's alone.
+      if (is_stale && is_part(rule.first) && has_told(rule_in(rule.first), rule.second)) continue;
       const Subject subject = subject_of(view, rule);
       if (is_stale && subject.memory.state.interrupted_from() != 0) continue;
       const Version covered = wire::floor_version(subject.covered(), step_);
