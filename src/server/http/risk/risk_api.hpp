@@ -47,7 +47,7 @@ class RiskApi {
   }
   const Catalog& catalog() { return service_.catalog().copy(); }
   /// Whether an answer that tells of unmatched symbols must wait for instruments().
-  bool awaits_instruments() { return listed_.is_coming() || service_.market().is_filling(); }
+  bool awaits_instruments() { return listed_.is_coming() || service_.market().will_fill(); }
   risk::Instruments instruments() { return listed_.with(service_.market().newest()); }
   std::uint32_t format() { return active_format(catalog()); }
   /// Removes the call's entry, and another that goes with it. `revision` is the thing's, if that is
@@ -62,6 +62,7 @@ class RiskApi {
   Step get_revision(const Call& call);
   Step change_book(const Call& call, const risk::BookBody& body, bool is_patch);
   Step drop_book(const Call& call);
+  bool is_traded_after(const std::string& id, std::uint64_t revision);
   /// Keeps trades from starving the commit, and it from undoing later ones. `set` are the positions
   /// that it sets, or null if it sets all.
   void order_among_trades(const Call& call, const risk::Values* set, bool changes_access,
@@ -78,6 +79,9 @@ class RiskApi {
 
   void handle_trades(const Request& request, const Asker& asker);
   Step trade(const Call& call, const risk::TradesBody& body);
+  /// As order_among_trades(), for the commit of a batch.
+  void order_among_others(const Call& call, const std::shared_ptr<const wire::Trades>& trades,
+                          Jobs::Commit& commit);
   /// Makes the trades in one book ready to be stored, or else returns what to do instead.
   std::optional<Step> prepare(const Call& call, const risk::HeadPtr& head,
                               wire::Trades::OfBook& trades);
