@@ -8,6 +8,6 @@
 
 **Fix.** From format 8 a new share is stored without a date, and takes that of its entry. `Books::readable_after` is the one answer to what a reader may see. It takes the stored date only as a lower bound, and steps through the book's earlier entries to the first that has the share, so shares that are stored already are right too. Gains, `?version=` and exposures ask it. A book's share that a restore held counts from its reinstating, since the owner may have traded meanwhile. See [the decision](../dating-shares.md).
 
-**Tests.** The first two in `tests/operations/test_shared_past.py`, and `BookShares.ThatWereDatedTooEarlyCountFromTheirEntry`.
+**Tests.** The first two in `tests/operations/test_shared_past.py`, `Restored.DatesABooksReinstatedShareAnew`, and `BookShares.ThatWereDatedTooEarlyCountFromTheirEntry`.
 
 **Cost.** A publisher reads a few earlier entries of a shared book at the first question about its past. A reader whose share was taken away and given again no longer sees the revisions of the first share.

@@ -10,4 +10,4 @@
 
 **Tests.** `GainRoom.BoundsEachUserAndAllAndRefusesNobody`, and `GainsAmidFaults` as before.
 
-**Cost.** A sum that has given way is added up again.
+**Cost.** A sum that has given way is added up again. On a busy machine, in three alternating runs, the first `/v1/pnl` of 3,000 books of 500 positions took 222 to 369 ms, where 0.8.0 took 179 to 198. Later ones took 36 to 63 ms against 31 to 38, and those of one book 12 to 20 against 11 to 12. That includes reading the table of symbols. The moving range grew the publisher by 38 MB in a minute.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_revoke_fails_while_a_node_may_not_have_heard` in `tests/operations/test_shared_past.py`.
 
-**Cost.** Two calls to each of those nodes. With a silent node the command takes up to 6 s, and exits with 1 although the log has the revocation.
+**Cost.** Two or three calls to each of those nodes: a small cluster took 262 to 364 ms, where 0.8.0 took 187 to 198. With a silent node the command takes up to 6 s, and exits with 1 although the log has the revocation.

@@ -1,5 +1,7 @@
 #include "cli/revocation.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <optional>
@@ -76,11 +78,17 @@ std::vector<std::string> find_unaware_nodes(SystemEnv& env, const Cluster& clust
     env.run();
   }
   std::vector<std::string> names;
+  names.reserve(unaware.nodes.size());
   for (const NodeSpec& node : unaware.nodes) names.push_back(node.name);
   if (refusing.nodes.empty()) return names;
   // A refusal says nothing if our token files differ from the node's, so that it takes no ticket.
   for (const NodeReport& report : show(env, refusing, keys.status_pass(ended, now))) {
     if (refuses(report)) names.push_back(report.spec->name);
+    for (const std::string& site : report.status.sites()) {
+      const std::string name = fmt::format("site {} (which the cluster file lacks)", site);
+      const bool is_listed = std::ranges::count(cluster.sites, site, &Site::name) > 0;
+      if (!is_listed && std::ranges::count(names, name) == 0) names.push_back(name);
+    }
   }
   return names;
 }

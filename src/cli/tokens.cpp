@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "catalog/active_format.hpp"
 #include "cli/catalog_session.hpp"
 #include "cli/commands.hpp"
 #include "cli/reinstate.hpp"
@@ -168,6 +169,7 @@ void run(const Options& options, const auto& work) {
   SystemEnv env(cluster.credentials);
   std::vector<std::string> prefixes = held_prefixes();
   prefixes.push_back(users::kEndedPrefix);
+  prefixes.emplace_back(kFormatKey);
   CatalogSession session(env, cluster, std::move(prefixes));
   work(options, session, session.now());
 }

@@ -72,7 +72,8 @@ def test_a_session_ends_on_the_page_while_its_own_publisher_is_paused(secured, p
         if ending == "sign-out":
             page.click("#sign-out")
         else:
-            secured.run("tokens", "revoke", ending)
+            revoked = secured.run("tokens", "revoke", ending, check=False)
+            assert revoked.returncode and f"but {first['name']} may not" in revoked.stderr
         page.await_text("#facts", "Signed out")
         assert "XOM" not in page.text("body")
     wait_for(lambda: page.texts("#sign-in[open]"))

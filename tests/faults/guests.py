@@ -39,7 +39,8 @@ class Guests:
     def _change(self, verb: str, name: str, *flags: str) -> str | None:
         asked, done = time.time(), self._target.attempt("tokens", verb, name, *flags)
         # An attempt that got no answer may have revoked it.
-        is_confirmed = done.returncode == 0 or "no token" in done.stderr
+        is_confirmed = done.returncode == 0 or any(
+            words in done.stderr for words in ("no token", "the log has the end of"))
         self._note(verb, name=name, asked=asked, is_confirmed=is_confirmed, said=done.stderr)
         return done.stdout if is_confirmed else None
 

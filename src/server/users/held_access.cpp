@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "catalog/active_format.hpp"
 #include "catalog/book_entry.hpp"
 #include "catalog/list_view.hpp"
 #include "users/entries.hpp"
+#include "wire/format.hpp"
 #include "wire/log_identity.hpp"
 
 namespace comove::users {
@@ -179,7 +181,7 @@ void reinstate(wire::CatalogChange& change, const HeldPart& held, const Catalog&
   remove(change, kHeldPrefix + entry.key());
   std::string part = catalog.held_of(entry.key())->value();
   // A view loses its held shares as it changes, but a book's owner may have traded in private.
-  if (held.kind == KeyKind::kBook) {
+  if (held.kind == KeyKind::kBook && active_format(catalog) >= wire::kFormat8) {
     auto shared = parsed<wire::Book>(*catalog.held_of(entry.key()));
     shared.clear_shared_after();
     shared.mutable_shared_after()->Resize(shared.shares_size(), risk::kWithThisEntry);

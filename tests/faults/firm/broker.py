@@ -134,7 +134,7 @@ class Broker:
             time.sleep(4)
             if how != "unshared":
                 words = ["--user", user] if how == "user" else [token.args[3]]
-                if self.world.command("tokens", "revoke", *words).returncode:
+                if not self.world.revoke(*words):
                     continue
                 time.sleep(2)
             shares = shares if how != "unshared" else []

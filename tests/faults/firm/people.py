@@ -271,8 +271,14 @@ class People:
         if how == "unshared":
             self.share(guest, [])
         else:
-            self.world.must("tokens", "revoke", *(["--user"] * (how == "user")), guest)
+            # The command waits for nodes that are away, so the time is taken from the log.
+            self.spawn(self._revoke, *(["--user"] * (how == "user")), guest)
+            wait_for(lambda: (listed := self.world.command("tokens")).returncode == 0
+                     and f"\n{guest}: " not in "\n" + listed.stdout, 150)
         self.note("dismissed", user=guest)
+
+    def _revoke(self, *words):
+        assert self.world.revoke(*words), words
 
     def _receive_alerts(self):
         people = self

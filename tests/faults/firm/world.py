@@ -78,6 +78,12 @@ class World:
             self.note("trouble", text=f"{words} failed: {said[-300:]}")
         return done.stdout
 
+    def revoke(self, *words):
+        """Whether the log has it. The command fails all the same while a node cannot be asked."""
+        done = self.command("tokens", "revoke", *words)
+        self.say(f"tokens revoke {' '.join(words)}: {(done.stdout + done.stderr).strip()}")
+        return done.returncode == 0 or "the log has the end of" in done.stderr
+
     def ready(self):
         self.must("status", "--wait", 60, "--expect", "ready")
 

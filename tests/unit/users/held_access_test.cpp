@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "catalog/active_format.hpp"
 #include "catalog/book_entry.hpp"
 #include "catalog/machine_keys.hpp"
 #include "users/entries.hpp"
@@ -141,6 +142,24 @@ TEST_F(Restored, HoldsTheSharesOfEveryBookInARevisionOfItsOwn) {
   ASSERT_EQ(book.number(), 2);
   EXPECT_EQ(book.earlier(0).replaced_in(), held_in);
   EXPECT_TRUE(held_parts(catalog, KeyKind::kBook).empty());
+}
+
+TEST_F(Restored, DatesABooksReinstatedShareAnew) {
+  wire::CatalogChange raise;
+  raise.add_writes()->set_key(std::string{kFormatKey});
+  raise.mutable_writes(0)->set_value("8");
+  catalog.apply(raise, {});
+  wire::Book shared;
+  shared.add_shares("user:bob");
+  shared.add_shared_after(100);
+  put("book/alpha", shared);
+  hold();
+  wire::CatalogChange change;
+  reinstate(change, held_parts(catalog, KeyKind::kBook).at(0), catalog);
+  catalog.apply(change, to_version(200));
+  auto book = get<wire::Book>("book/alpha");
+  risk::settle_shares(*catalog.find("book/alpha"), book);
+  EXPECT_EQ(risk::date_of_share(book, 0), 200);
 }
 
 TEST_F(Restored, HoldsDestinationsAndDropsMachines) {

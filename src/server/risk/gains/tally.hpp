@@ -18,7 +18,8 @@ class Tally {
 
   void remove(const std::string& user, std::size_t bytes) {
     invariant(bytes <= of(user), "a user is relieved only of what it was charged");
-    if ((by_user_[user] -= bytes) == 0) by_user_.erase(user);
+    by_user_[user] -= bytes;
+    if (of(user) == 0) by_user_.erase(user);
     all_ -= bytes;
   }
 
