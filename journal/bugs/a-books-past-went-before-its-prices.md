@@ -8,6 +8,8 @@
 
 **Fix.** A gateway also [carries](../carrying-books.md) each book's last positions from before what it keeps.
 
-**What is left.** An archive's `--days` still goes by the present positions alone, so it can take up to the oldest half hour of a changed book's past.
+**A second case.** A tester (a model) started an archive on a log that had carried books. The gateways went on superseding them, though the archive kept those versions for ever. With an archive they now keep what they had carried.
+
+**What is left.** The archive itself has only the present positions from before its start, so a restore from it lacks that past. Its `--days` goes by the present positions too, and can take the oldest half hour of a changed book's past.
 
 **Tests.** `Carried.PastLastsAsLongAsItsStepsAndNoLonger`, and the tests after it for refills, damage and restores, in `tests/sim/archive/carried_test.cpp`.

@@ -14,3 +14,6 @@ So a label is taken for a name only if its marks do no more than part words, as 
 **Cost.** A file with a label such as `Tech+` must now give the book's name.
 
 **Test.** `test_a_label_that_may_mean_another_book_is_named_and_left_out` in `python/tests/test_following_trades.py`.
+
+**A second try.** A tester (a model) broke the first fix. `Tech'` or `(Tech)` in a file's first line still took the book, and then shut out every line of the real `Tech`.
+Marks at a label's ends no longer pass for partings, and a book's own name always wins: the other label's waiting trades are then dropped.

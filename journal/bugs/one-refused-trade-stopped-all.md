@@ -7,9 +7,10 @@
 **Cause.** Both clients kept the newest value of each spelling, not of each position, and took any 400 that named no book as fatal.
 
 **Fix.** Both send trades in the order of their lines, and halve a batch that gets such a 400 until the one bad trade can be named. That also covers a book which is called by its name and by its id.
-Halving alone would take a position through its older spelling's value at each start, so both first read the aliases, and drop older spellings.
+Halving alone would take a position through its older spelling's value at each start, so the command reads the aliases for its first batch, and drops older spellings.
+At first both clients kept those aliases for good. A tester (a model) ended an alias under a running `follow`, which then dropped a trade in silence.
 A bad symbol in line 1 and an endless line are now bad lines like any other.
 
-**Cost.** One more request at the start. Python's `follow` warns of a value such as NaN and counts it, where it raised `ValueError`.
+**Cost.** One more request at the command's start. Python's `follow` warns of a value such as NaN and counts it, where it raised `ValueError`.
 
 **Tests.** The other four in `python/tests/test_following_trades.py`. `test_books_and_rules.py` expected that `ValueError`, and now expects the warning and the count.

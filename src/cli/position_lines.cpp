@@ -30,6 +30,14 @@ Row split(std::string_view line) {
                  : cells_of(line, ",");
 }
 
+/// A closing bracket may end it too.
+bool only_parts_words(std::string_view label) {
+  constexpr std::string_view kParting = R"( "&'(),/:;[\]`{}?)";
+  if (label.ends_with(')') && label.find('(') != label.npos) label.remove_suffix(1);
+  return label.find_first_of("!#$%*+<=>@^|~") == label.npos && label.find_first_of(kParting) != 0 &&
+         label.find_last_of(kParting) + 1 != label.size();
+}
+
 }  // namespace
 
 bool is_heading_line(std::string_view line) {
@@ -45,20 +53,21 @@ bool is_heading_line(std::string_view line) {
       "that order and between commas");
 }
 
-std::string PositionLineParser::book_of(const std::string& label) {
+void PositionLineParser::find_book(const std::string& label, PositionLine& line) {
   const bool is_name = wire::is_name(label.substr(0, label.find('@')));
-  std::string name = is_name ? label : name_for(label);
+  line.book = is_name ? label : name_for(label);
   if (!is_name) {
-    path_of("book", name);
-    if (label.find_first_of("!#$%*+<=>@^|~") != label.npos) {
-      throw Error("there is no book {}; if that is {}, write it so", shown(label), name);
+    path_of("book", line.book);
+    if (!only_parts_words(label)) {
+      throw Error("there is no book {}; if that is {}, write it so", shown(label), line.book);
     }
   }
-  const std::string& first = labels_.try_emplace(name, label).first->second;
-  if (first != label) {
-    throw Error("{} and {} would both be the book {}", shown(first), shown(label), name);
-  }
-  return name;
+  std::string& holder = labels_.try_emplace(line.book, label).first->second;
+  if (holder == label) return;
+  line.doubt =
+      fmt::format("{} and {} would both be the book {}", shown(holder), shown(label), line.book);
+  if (!is_name) throw Error("{}", line.doubt);
+  holder = label;
 }
 
 std::optional<PositionLine> PositionLineParser::parse(std::string_view line) {
@@ -74,7 +83,9 @@ std::optional<PositionLine> PositionLineParser::parse(std::string_view line) {
     throw Error("the value {} is not a plain number, as -1250000.5 is", shown(cells[2]));
   }
   risk::require_position(cells[1], value);
-  return PositionLine{book_of(cells[0]), std::move(cells[1]), value};
+  PositionLine position{.symbol = std::move(cells[1]), .value = value};
+  find_book(cells[0], position);
+  return position;
 }
 
 ManyBooks read_position_lines(const std::string& path) {
@@ -86,6 +97,7 @@ ManyBooks read_position_lines(const std::string& path) {
     try {
       std::optional<PositionLine> own = parser.parse(line);
       if (!own) return;
+      if (!own->doubt.empty()) throw Error("{}", own->doubt);
       if (last == books.end() || last->first != own->book)
         last = books.try_emplace(own->book).first;
       last->second.emplace_back(std::move(own->symbol), own->value);

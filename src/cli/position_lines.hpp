@@ -16,6 +16,8 @@ struct PositionLine {
   std::string book;
   std::string symbol;
   double value = 0;
+  /// If not empty: the earlier lines that were taken for this book had another label, as this says.
+  std::string doubt;
 };
 
 /// For line 1. Throws Error for other headings, since the rest may then be quantities or changes.
@@ -23,15 +25,16 @@ bool is_heading_line(std::string_view line);
 
 /// Takes a label such as `Crédit (EU)` for the book that `books load` makes of it, unless it may
 /// mean another: if it has a mark that does more than part words, or another label has that name.
+/// A book's own name always means that book.
 class PositionLineParser {
  public:
   /// Nothing for an empty line. Throws Error for any other that is no position.
   std::optional<PositionLine> parse(std::string_view line);
 
  private:
-  std::string book_of(const std::string& label);
+  void find_book(const std::string& label, PositionLine& line);
 
-  /// By name, the first label that stood for it.
+  /// By name, the label that stands for it.
   std::map<std::string, std::string, std::less<>> labels_;
 };
 

@@ -2,9 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <cstdio>
+#include <map>
 #include <memory>
 #include <random>
+#include <ranges>
 #include <set>
 #include <span>
 #include <utility>
@@ -26,7 +29,8 @@ constexpr std::size_t kBatchBytes = 200 << 10;
 constexpr unsigned kBadRequest = 400;
 constexpr unsigned kForbidden = 403;
 
-using Aliases = WaitingTrades::Aliases;
+/// Each with its instrument's symbol.
+using Aliases = std::map<std::string, std::string>;
 
 struct Options {
   std::string file = "-";
@@ -135,13 +139,27 @@ class TradeStream {
   std::size_t left_out_ = 0;
 };
 
+std::vector<PositionLine> without_older_spellings(const std::vector<PositionLine>& trades,
+                                                  const Aliases& aliases) {
+  std::vector<PositionLine> last;
+  std::set<std::pair<std::string_view, std::string_view>> met;
+  for (const PositionLine& trade : std::views::reverse(trades)) {
+    const auto alias = aliases.find(trade.symbol);
+    if (met.emplace(trade.book, alias != aliases.end() ? alias->second : trade.symbol).second) {
+      last.push_back(trade);
+    }
+  }
+  std::ranges::reverse(last);
+  return last;
+}
+
 void follow(const Options& options, Publishers& publishers) {
   WaitingTrades waiting(options.file, options.to_end);
   TradeStream stream(publishers, options.json);
-  const Aliases aliases = stream.read_aliases();
-  for (std::vector<PositionLine> trades; !(trades = waiting.take(aliases)).empty();) {
-    stream.send_all(trades);
-  }
+  std::vector<PositionLine> trades = waiting.take();
+  // The first are the file's past, whose old values must not count for any version.
+  if (trades.size() > 1) trades = without_older_spellings(trades, stream.read_aliases());
+  for (; !trades.empty(); trades = waiting.take()) stream.send_all(trades);
   if (!options.json) fmt::print("Set {} positions.\n", stream.sent());
   waiting.require_whole();
   if (const std::size_t left_out = waiting.left_out() + stream.left_out(); left_out > 0) {

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <set>
 
 #include "base/error.hpp"
 #include "files/lists/loose_csv.hpp"
@@ -39,6 +38,7 @@ WaitingTrades::Newest WaitingTrades::read_some(bool& has_more) {
     if (number == 1 && is_heading_line(line)) return;
     try {
       if (auto trade = parser_.parse(line)) {
+        if (!trade->doubt.empty()) withdraw(*trade, newest);
         newest[{std::move(trade->book), std::move(trade->symbol)}] = {++trades_, trade->value};
       }
     } catch (const Error& error) {
@@ -55,25 +55,30 @@ WaitingTrades::Newest WaitingTrades::read_some(bool& has_more) {
   return newest;
 }
 
-std::vector<PositionLine> WaitingTrades::take(const Aliases& aliases) {
+void WaitingTrades::withdraw(const PositionLine& line, Newest& newest) {
+  spdlog::warn("{}. The former's lines are left out, but for any that have been sent", line.doubt);
+  ++left_out_;
+  const std::scoped_lock lock(mutex_);
+  for (Newest* trades : {&newest, &waiting_}) {
+    std::erase_if(*trades, [&](const auto& trade) { return trade.first.first == line.book; });
+  }
+}
+
+std::vector<PositionLine> WaitingTrades::take() {
   std::unique_lock lock(mutex_);
   changed_.wait(lock, [this] { return !waiting_.empty() || is_over_; });
   const Newest taken = std::exchange(waiting_, {});
   lock.unlock();
   changed_.notify_all();
 
-  std::vector<const Newest::value_type*> newest_first;
-  for (const auto& trade : taken) newest_first.push_back(&trade);
-  std::ranges::sort(newest_first, std::greater{}, [](const auto* it) { return it->second.first; });
+  std::vector<const Newest::value_type*> in_order;
+  for (const auto& trade : taken) in_order.push_back(&trade);
+  std::ranges::sort(in_order, {}, [](const auto* trade) { return trade->second.first; });
   std::vector<PositionLine> trades;
-  std::set<std::pair<std::string_view, std::string_view>> met;
-  for (const auto* trade : newest_first) {
-    const auto& [book, symbol] = trade->first;
-    const auto alias = aliases.find(symbol);
-    if (!met.emplace(book, alias != aliases.end() ? alias->second : symbol).second) continue;
-    trades.push_back({book, symbol, trade->second.second});
+  trades.reserve(in_order.size());
+  for (const auto* trade : in_order) {
+    trades.push_back({trade->first.first, trade->first.second, trade->second.second});
   }
-  std::ranges::reverse(trades);
   return trades;
 }
 

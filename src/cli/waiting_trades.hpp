@@ -20,15 +20,12 @@ namespace comove::cli {
 /// its start takes no position through its old values. It warns of bad lines.
 class WaitingTrades {
  public:
-  /// Each with its instrument's symbol.
-  using Aliases = std::map<std::string, std::string>;
-
   /// As GrowingLines.
   WaitingTrades(std::string path, bool ends);
 
   /// Waits for trades, and gives them in the order of their lines. Empty once the reading has
   /// ended.
-  std::vector<PositionLine> take(const Aliases& aliases);
+  std::vector<PositionLine> take();
 
   // These two are for after the end.
 
@@ -42,6 +39,8 @@ class WaitingTrades {
 
   void read(const std::stop_token& stop);
   Newest read_some(bool& has_more);
+  /// Drops the trades that were taken for the book of this line under another label.
+  void withdraw(const PositionLine& line, Newest& newest);
 
   GrowingLines lines_;
   PositionLineParser parser_;

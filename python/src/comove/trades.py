@@ -1,14 +1,12 @@
 """Batches of trades, which reach their books in order."""
 
-import functools
 import os
 import secrets
 import threading
 import time
 import warnings
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from dataclasses import dataclass
-from typing import TypeVar
 
 from comove.error import Error, Refused
 from comove.positions import checked
@@ -21,7 +19,6 @@ MOST_WAITING = 1_000_000
 _Trade = tuple[str, str, float]
 _Newest = dict[tuple[str, str], float]
 """Values by book and symbol, in the order of their last trades."""
-_Answer = TypeVar("_Answer")
 
 
 @dataclass(frozen=True)
@@ -49,13 +46,12 @@ class Stream:
     def follow(self, publishers: Publishers, trades: Iterable[_Trade]) -> int:
         waiting, refused = _Waiting(trades), 0
         try:
-            symbols = _insist(lambda: _read_aliases(publishers))
             while (taken := waiting.take()) is not None:
                 newest, faults = taken
                 for fault in faults:
                     warnings.warn(fault, stacklevel=3)
                 refused += len(faults)
-                positions = _without_older_spellings(newest, symbols)
+                positions = [(*position, value) for position, value in newest.items()]
                 for start in range(0, len(positions), BATCH_SIZE):
                     refused += self._send_or_name(publishers, positions[start:start + BATCH_SIZE])
         finally:
@@ -70,7 +66,7 @@ class Stream:
             for book, symbol, value in batch:
                 books.setdefault(book, {})[symbol] = value
             try:
-                _insist(functools.partial(self.send, publishers, books))
+                self._insist(publishers, books)
                 break
             except Refused as refusal:
                 if refusal.book:
@@ -82,40 +78,22 @@ class Stream:
                 elif len(batch) == 1:
                     warnings.warn(f"left out {batch[0]}: {refusal}", stacklevel=2)
                     return refused + 1
-                else:  # One is bad, or two do not go together, as a book's name and its id do not.
+                else:  # One is bad, or two do not go together, as two spellings of a symbol do not.
                     halves = batch[:len(batch) // 2], batch[len(batch) // 2:]
                     return refused + sum(self._send_or_name(publishers, half) for half in halves)
         return refused
 
-
-def _insist(request: Callable[[], _Answer]) -> _Answer:
-    """Waits out an outage."""
-    while True:
-        try:
-            return request()
-        except Error as error:
-            if isinstance(error, Refused) and (
-                    error.book or not (error.may_pass or error.cause == "overtaken")):
-                raise
-            warnings.warn(f"trades are waiting: {error}", stacklevel=2)
-            time.sleep(1)
-
-
-def _read_aliases(publishers: Publishers) -> dict[str, str]:
-    try:
-        instruments = publishers.get("instruments", {})["instruments"]
-    except Refused as refusal:
-        if refusal.status != 403:
-            raise
-        return {}  # Trading needs no right to read.
-    return {alias: each["symbol"] for each in instruments for alias in each.get("aliases", ())}
-
-
-def _without_older_spellings(newest: _Newest, symbols: dict[str, str]) -> list[_Trade]:
-    """The trades stay in their order."""
-    last = {(book, symbols.get(symbol, symbol)): symbol for book, symbol in newest}
-    return [(book, symbol, value) for (book, symbol), value in newest.items()
-            if last[book, symbols.get(symbol, symbol)] == symbol]
+    def _insist(self, publishers: Publishers, books: dict[str, dict[str, float]]) -> Traded:
+        """Waits out an outage."""
+        while True:
+            try:
+                return self.send(publishers, books)
+            except Error as error:
+                if isinstance(error, Refused) and (
+                        error.book or not (error.may_pass or error.cause == "overtaken")):
+                    raise
+                warnings.warn(f"trades are waiting: {error}", stacklevel=2)
+                time.sleep(1)
 
 
 class _Waiting:

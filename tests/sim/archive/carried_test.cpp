@@ -159,6 +159,22 @@ TEST_P(FullDisks, RecoverOnceALimitIsSetThoughTheOldestFileHasABook) {
 INSTANTIATE_TEST_SUITE_P(Formats, FullDisks,
                          testing::Combine(testing::Values(7U, 8U), testing::Bool()));
 
+TEST(Carrying, TakesLessRoomThanTheSegmentThatItFrees) {
+  Booked it(1);
+  wire::CatalogChange change;
+  change.add_writes()->set_key("book/wide");
+  for (int number = 0; number < 30'000; ++number) {
+    *change.mutable_writes(0)->mutable_attachment() += fmt::format("SYMBOL{}\n", number);
+  }
+  it.make(change);
+  it.limit(1);
+  it.outlast();
+  EXPECT_THAT(it.carried_by("g1"), ElementsAre(change.writes(0).attachment()));
+  for (const auto& [file, content] : it.machine("g1").sim_disk().durable_image()) {
+    EXPECT_LT(content.size(), change.ByteSizeLong() / 2) << file;
+  }
+}
+
 TEST(Carrying, NeedsNoEntryAndForgetsWhatIsDroppedOrSuperseded) {
   Booked it(1);
   it.limit(1);
@@ -272,6 +288,14 @@ TEST_F(Carried, IsInTheFirstRestorePointOfAnArchive) {
        log::kept_marks(archive::load_newest(*it.rig.store, "main").checkpoint)) {
     EXPECT_TRUE(mark.stream != kCatalogStream || mark.key > first_carried);
   }
+}
+
+TEST_F(Carried, PastOutlastsTheStartOfAnArchiveAndEveryDisk) {
+  it.start();
+  it.rig.world.run_for(5 * kSegmentTime);
+  ASSERT_GT(it.log_of("g1").first_marked, log::kOrigin.index + 1);
+  for (const char* name : kGateways) it.refill(name);
+  EXPECT_THAT(it.unreadable(), IsEmpty());
 }
 
 TEST_F(Carried, SabotageThatSpoilsEveryCopyIsNoticedAndStopsNoGateway) {

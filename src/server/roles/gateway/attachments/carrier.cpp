@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/archive_key.hpp"
 #include "wire/format.hpp"
 
 namespace comove {
@@ -54,6 +55,14 @@ Handle AttachmentCarrier::use_files(std::function<void(AttachmentFiles&)> work,
 
 std::uint64_t AttachmentCarrier::first_revision() const {
   return log_.first_key(kCatalogStream).value_or(committed_.catalog().revision() + 1);
+}
+
+bool AttachmentCarrier::has_archive() const {
+  return committed_.catalog().find(kArchiveKey) != nullptr;
+}
+
+std::uint64_t AttachmentCarrier::kept_from() const {
+  return has_archive() ? 0 : std::max(first_revision(), carried_before_);
 }
 
 bool AttachmentCarrier::has_any_before_the_log() const {
@@ -108,7 +117,9 @@ void AttachmentCarrier::take(log::Index next, const log::ReadResult& read) {
     const auto revision = static_cast<std::uint64_t>(stored.key);
     for (wire::CatalogEntry& write : *change.mutable_writes()) {
       const wire::CatalogEntry* present = committed_.catalog().find(write.key());
-      if (!write.attachment().empty() && present != nullptr && present->attached_in() >= revision) {
+      if (write.attachment().empty() || present == nullptr) continue;
+      if (present->attached_in() == revision ||
+          (present->attached_in() > revision && !has_archive())) {
         found[{revision, write.key()}] = std::move(*write.mutable_attachment());
       }
     }
@@ -118,7 +129,7 @@ void AttachmentCarrier::take(log::Index next, const log::ReadResult& read) {
   if (found.empty()) return carry(after);
   has_files_ = true;
   const auto store = [found = std::move(found), present = committed_.catalog().attached(),
-                      kept_from = carried_before_](AttachmentFiles& files) {
+                      kept_from = kept_from()](AttachmentFiles& files) {
     files.add(found);
     files.keep_needed(present, kept_from);
   };
@@ -166,7 +177,7 @@ void AttachmentCarrier::poll() {
 
 bool AttachmentCarrier::may_lack_any() const {
   return committed_.format() >= wire::kFormat8 && !committed_.catalog().attached().empty() &&
-         !log_.status().whole && first_revision() != 0;
+         !log_.status().whole;
 }
 
 void AttachmentCarrier::ask_for_list(const std::string& gateway) {
@@ -195,9 +206,9 @@ void AttachmentCarrier::check_files() {
   };
   const auto found = std::make_shared<Findings>(Findings{listed_});
   const auto check = [found, present = committed_.catalog().attached(), first = first_revision(),
-                      carried = carried_before_](AttachmentFiles& files) {
+                      kept_from = kept_from()](AttachmentFiles& files) {
     files.scrub();
-    files.keep_needed(present, std::max(first, carried));
+    files.keep_needed(present, kept_from);
     found->lacking.insert(present.begin(), present.lower_bound(AttachmentPlace{first, {}}));
     std::erase_if(found->lacking, [&](const auto& place) { return files.has(place); });
     found->damage = files.take_damage();

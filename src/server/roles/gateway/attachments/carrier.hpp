@@ -55,6 +55,9 @@ class AttachmentCarrier {
 
   /// The first revision that the log has. With an archive it is 0.
   std::uint64_t first_revision() const;
+  bool has_archive() const;
+  /// The first revision whose past is kept. An archive keeps what the log had as it started.
+  std::uint64_t kept_from() const;
   bool has_any_before_the_log() const;
   /// Copies the pass's entries from that one on.
   void carry(log::Index next);

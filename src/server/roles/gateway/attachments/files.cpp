@@ -8,6 +8,7 @@
 #include <memory>
 
 #include "comove/log.pb.h"
+#include "log/storage/compression.hpp"
 #include "log/storage/read_failure.hpp"
 
 namespace comove {
@@ -122,9 +123,11 @@ std::optional<std::string> AttachmentFiles::read(const AttachmentPlace& place) {
   Disk& disk = folder_.disk();
   const std::unique_ptr<File> file = log::open_if_there(disk, name_of(spot.file));
   wire::LogEntry entry;
+  wire::LogEntry expanded;
   if (file && parse(read_part(disk, *file, spot.offset, spot.bytes), entry) &&
-      AttachmentPlace{entry.key(), entry.stream()} == place) {
-    return std::move(*entry.mutable_payload());
+      AttachmentPlace{entry.key(), entry.stream()} == place &&
+      log::expand(entry.payload(), expanded)) {
+    return std::move(*expanded.mutable_payload());
   }
   lose(found);
   return {};
@@ -163,9 +166,11 @@ void AttachmentFiles::write(AttachmentBytes attachments, std::optional<std::uint
     Spots written;
     for (auto& [place, bytes] : attachments) {
       wire::LogEntry entry;
+      entry.set_payload(std::move(bytes));
+      // A segment may be all books, and is as large as the reserve of a full disk.
+      entry.set_payload(log::compress(entry));
       entry.set_key(static_cast<std::int64_t>(place.first));
       entry.set_stream(place.second);
-      entry.set_payload(std::move(bytes));
       written[place] = {number, content.size(), log::block_bytes(entry)};
       log::put_block(content, entry, kPrefix);
     }
