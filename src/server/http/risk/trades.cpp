@@ -123,13 +123,17 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     }
     commit.things.push_back((body.trades.books_size() > kMostAuditedById ? given : own).book());
   }
+  const risk::Holds holds(catalog(), registry_.now(), call.key, *trades);
+  const auto is_held = [&](const auto& own) { return holds.must_wait_for(own.book()); };
+  if (std::ranges::any_of(trades->books(), is_held)) return Jobs::Wait{};
   if (wait) return std::move(*wait);
 
   for (wire::Trades::OfBook& own : *trades->mutable_books()) {
     pooled_[own.book()].add(own.positions());
-    risk::release(own.book(), call.key, catalog(), commit.change);
+    holds.release(own.book(), commit.change);
     if (format() < wire::kFormat8) own.clear_room();
   }
+  risk::release_claim(call.key, catalog(), commit.change);
   if (format() < wire::kFormat8) catalog().require_unchanged(commit.change, risk::kBookAccessKey);
   catalog().require_unchanged(commit.change, std::string{Catalog::kRestoredKey});
   risk::add_write(commit.change, risk::kTradesPrefix, trades.get());
@@ -147,11 +151,17 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
     return std::ranges::any_of(trades->books(), [&](auto& it) { return clashes(it, revision); });
   };
   commit.hold = [this, trades, key = call.key](std::uint64_t revision) {
+    const risk::Holds later(catalog(), registry_.now(), key, *trades);
     wire::CatalogChange change;
+    bool is_restated = false;
     for (const wire::Trades::OfBook& own : trades->books()) {
-      if (change.writes_size() == kMostHeld) break;
-      if (clashes(own, revision)) risk::hold(own.book(), key, catalog(), registry_.now(), change);
+      is_restated |= risk::is_restated_after(catalog(), own.book(), revision);
+      if (change.writes_size() < kMostHeld && is_traded_after(own.book(), revision) &&
+          clashes(own, revision)) {
+        later.take(own.book(), change);
+      }
     }
+    if (is_restated) risk::claim_books(key, *trades, catalog(), registry_.now(), change);
     return change;
   };
   return commit;
@@ -179,10 +189,7 @@ bool RiskApi::clashes(const wire::Trades::OfBook& trades, std::uint64_t revision
 std::optional<Jobs::Step> RiskApi::prepare(const Call& call, const risk::HeadPtr& head,
                                            wire::Trades::OfBook& trades) {
   risk::Books& books = service_.books();
-  if (risk::is_held_against(trades.book(), call.key, catalog(), registry_.now()) ||
-      books.traded_bytes(head->id()) > kMostUnfoldedOfOne) {
-    return Jobs::Wait{};
-  }
+  if (books.traded_bytes(head->id()) > kMostUnfoldedOfOne) return Jobs::Wait{};
   if (format() >= wire::kFormat8) {
     bool has_synonyms = false;
     risk::for_each_position(trades.positions(), [&](std::string_view symbol, double /*value*/) {
