@@ -12,4 +12,6 @@
 
 **Cost.** A feed that the cluster holds up for a second fetches its queue again.
 
+**Failed attempt.** A comparison that succeeded at first ended any pause, even if its own message had waited in the queue through one.
+
 **Not chosen.** Topic ids. They do not show a log that has lost its end, and some brokers have none.

@@ -92,6 +92,7 @@ void Partition::fetch() {
     throw Error("{}: {}", name(), rd_kafka_err2str(rd_kafka_last_error()));
   }
   is_fetching_ = true;
+  emptied_at_ = Clock::now();
 }
 
 void Partition::read(const OnMessage& on_message) {
@@ -101,7 +102,8 @@ void Partition::read(const OnMessage& on_message) {
     Message message{rd_kafka_consume(handle(), number_, wait_ms), rd_kafka_message_destroy};
     note_silence();
     // The last message of the queue is a fresh one.
-    if (!message && count > 0) heard_at_ = Clock::now();
+    if (!message) emptied_at_ = Clock::now();
+    if (!message && count > 0) heard_at_ = emptied_at_;
     if (!message || !take(std::move(message), on_message)) break;
   }
 }
@@ -160,7 +162,9 @@ bool Partition::take_earlier(const rd_kafka_message_t& message, const OnMessage&
   if (is_lead_in) lead_in_ = message.offset + 1;
   if (message.offset == position_.last) {
     if (!has_checksum(message, position().checksum)) refuse_as_other();
-    is_checking_ = has_paused_ = false;
+    is_checking_ = false;
+    // If it has waited in the queue, what follows it may be from a later log.
+    has_paused_ = emptied_at_ < Clock::now() - kStall;
     lead_in_ = -1;
     heard_at_ = Clock::now();
   }

@@ -98,6 +98,8 @@ class Partition {
   /// When the broker last showed that the log goes on, and where it then ended.
   Clock::time_point heard_at_ = Clock::now();
   std::int64_t end_ = -1;
+  /// When librdkafka's queue was last seen to be empty.
+  Clock::time_point emptied_at_;
   WarningTally losses_;
   WarningTally troubles_;
   std::atomic<Clock::time_point> drained_until_;
