@@ -77,8 +77,13 @@ void MessageReader::lead_in(std::int64_t offset, std::string_view message) try {
   is_lead_in_ = true;
   note_offset(offset);
   parse(message);
-} catch (const Error&) {
-  restart();  // That run had other flags.
+} catch (const Error& error) {
+  // That run had other flags.
+  if (has_rows() && stream_->joins_rows()) {
+    spdlog::warn("{}, offset {}: {}; so any side or venue's quote from before it is forgotten",
+                 name_, offset, cause_in(error.what()));
+  }
+  restart();
 }
 
 /// Tells of each row of the last message that was left out.
@@ -166,6 +171,8 @@ std::span<const Quote> MessageReader::parse(std::string_view message) {
     if (sides != "}{" && sides != "][") text_[end] = ' ';
   }
   if (!text_.ends_with('\n')) text_ += '\n';
+  // The run that got past a bad row has skipped it, whatever this one is told.
+  stream_->skip_bad_rows(options_.skip_bad_rows || is_lead_in_);
   const std::span<const Quote> quotes = stream_->add_whole(text_);
   stream_->check();
   if (!has_quotes_ && !quotes.empty() && symbols().front() == kNameless) {

@@ -54,6 +54,10 @@ class QuoteStream::Reader {
 
   void keep_to(std::optional<JsonShape> earlier) { earlier_shape_ = std::move(earlier); }
   void watch_parts(OnPart on_part) { on_part_ = std::move(on_part); }
+  void skip_bad_rows(bool skips) {
+    options_.skip_bad_rows = skips;
+    if (json_) json_->skip_bad_rows(skips);
+  }
   std::optional<JsonShape> json_shape() const { return json_ ? json_->shape() : std::nullopt; }
 
   void check() const {
@@ -306,6 +310,7 @@ void QuoteStream::keep_to(std::optional<JsonShape> earlier) {
   reader_->keep_to(std::move(earlier));
 }
 void QuoteStream::watch_parts(OnPart on_part) { reader_->watch_parts(std::move(on_part)); }
+void QuoteStream::skip_bad_rows(bool skips) { reader_->skip_bad_rows(skips); }
 std::optional<JsonShape> QuoteStream::json_shape() const { return reader_->json_shape(); }
 std::span<const Quote> QuoteStream::add(std::string_view bytes) {
   return reader_->add(bytes, false, false);

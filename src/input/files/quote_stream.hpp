@@ -44,6 +44,8 @@ class QuoteStream {
   /// Call these two before add(). With the first, JSON is read as an earlier stream has read it.
   void keep_to(std::optional<JsonShape> earlier);
   void watch_parts(OnPart on_part);
+  /// Changes ReadOptions::skip_bad_rows for the rows that follow.
+  void skip_bad_rows(bool skips);
   /// Nothing for CSV, or before the first quote.
   std::optional<JsonShape> json_shape() const;
 

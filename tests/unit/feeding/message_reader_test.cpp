@@ -74,6 +74,16 @@ TEST(MessageReader, PassesBinaryMessagesAndKeepsItsVenues) {
   }
 }
 
+TEST(MessageReader, KeepsItsVenuesPastABadMessageThatAnEarlierRunHasSkipped) {
+  const std::string bad = R"({"ts":1700000000,"symbol":"A","exchange":"N","bid":"1x","ask":2})";
+  MessageReader reader{"topic", {}};
+  reader.lead_in(0, message(0s, "A", "N", 100));
+  reader.lead_in(1, "{");
+  reader.lead_in(2, bad);
+  EXPECT_EQ(reader.read(3, message(1s, "A", "M", 90))[0].bid.nanos, 100'000'000'000);
+  EXPECT_THROW(reader.read(4, bad), Error);
+}
+
 TEST(MessageReader, TakesNoTradeForTheEndOfItsVenuesQuote) {
   MessageReader reader{"topic", {}};
   reader.read(0, message(0s, "A", "N", 100));

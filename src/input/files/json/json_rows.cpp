@@ -110,6 +110,7 @@ class JsonRows::Converter {
     return false;
   }
 
+  void skip_bad_rows(bool skips) { options_.skip_bad_rows = skips; }
   const std::optional<JsonColumns>& columns() const { return columns_; }
   const std::shared_ptr<RowLines>& lines() const { return lines_; }
 
@@ -244,6 +245,7 @@ void JsonRows::convert(std::string_view lines, std::string& rows) {
 }
 
 bool JsonRows::is_whole(std::string_view line) { return converter_->is_whole(line); }
+void JsonRows::skip_bad_rows(bool skips) { converter_->skip_bad_rows(skips); }
 bool JsonRows::has_columns() const { return converter_->columns().has_value(); }
 std::optional<JsonShape> JsonRows::shape() const {
   const std::optional<JsonColumns>& columns = converter_->columns();

@@ -42,6 +42,8 @@ class JsonRows {
   /// Whether a line with no line end is a whole message all the same.
   bool is_whole(std::string_view line);
 
+  void skip_bad_rows(bool skips);
+
   bool has_columns() const;
   /// Nothing until it has columns.
   std::optional<JsonShape> shape() const;
