@@ -1,6 +1,9 @@
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <memory>
@@ -272,7 +275,13 @@ class Watcher {
   /// The position never passes what is safely out, so a kill leads to repeats and not to a gap.
   void settle() {
     if (writer_) writer_->flush();
-    if (position_ && position_->has_moved()) position_->save();
+    if (position_ && position_->has_moved()) {
+      // A pipe or a terminal has nothing to sync.
+      if (!writer_ && fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL) {
+        throw Error("cannot write the output: {}", std::strerror(errno));
+      }
+      position_->save();
+    }
     timer_ = env_.after(kSettlePeriod, [this] { settle(); });
   }
 
