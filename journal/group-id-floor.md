@@ -16,6 +16,7 @@ that were timed made 130 to 1,000. A restore rounds its floor up to a block, and
 
 The floor stays in the catalog, so no format changes. The leader raises it as its first change, and before the ledger forgets the chain of a
 dropped list view. A list view gets it with its greeting, since the step that it first answers may be older than the restore.
+On a real cluster, a list that had the id 1 was dropped, 16,600 others came and went, and it was made again: its group got 10,000.
 
 **Cost.** Ids after a restore have two more digits: nine after an hour's loss, ten after a day's. Feeding 5,000 steps took 15 and 27 s against 17 s, on a machine
 with a load of 90, so no difference could be seen.

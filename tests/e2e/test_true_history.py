@@ -70,6 +70,11 @@ def test_the_command_passes_on_the_gaps_and_a_plus(cluster):
     assert "in the other versions" in cluster.run("groups", "A+", "D", "--view", "mine").stdout
 
 
+def test_the_report_notes_when_its_view_was_not_in_force(cluster):
+    report = get(cluster, f"/v1/report?view=mine&from={START + 50}&to={START + 150}")
+    assert any("view not in force" in note for note in report["notes"])
+
+
 def test_the_schema_has_the_cause_of_each_missing_thing(cluster):
     (causes,) = re.findall(r"enum: \[(other cluster[^]]*)\]", MANUAL)
     for kind in "views", "books", "rules", "destinations":

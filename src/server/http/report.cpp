@@ -126,7 +126,9 @@ class Report : public std::enable_shared_from_this<Report> {
       std::set<std::string_view> causes;
       for (const json::value& gap : page->at("gaps").as_array()) {
         const std::string_view cause = gap.at("cause").as_string();
-        if (cause == "deleted" || cause == "never computed") causes.insert(cause);
+        if (cause == "deleted" || cause == "never computed" || cause == "view not in force") {
+          causes.insert(cause);
+        }
       }
       for (const std::string_view cause : causes) {
         note(fmt::format("the events of some versions are not known: {}", cause));

@@ -159,7 +159,7 @@
 
 /**
  * @typedef {{from: number, to: number, group: number}} Spell
- * @typedef {{spells: Spell[], earlier: number | null}} Spells
+ * @typedef {{spells: Spell[], gaps?: Gap[], earlier: number | null}} Spells
  * @typedef {{symbols: string[], to: number}} Company Whose spells are sought, and up to when.
  */
 

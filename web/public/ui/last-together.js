@@ -40,7 +40,8 @@ export class LastTogether {
     this.#spell = answer?.spells[0];
     const time = (/** @type {number} */ version) => moment(version, result.version);
     let found = "no stored result has most together.";
-    if (this.#spell) found = "most were last together at";
+    const hasLoss = answer?.gaps?.some(({ cause }) => cause !== "no quotes");
+    if (this.#spell) found = `most were last ${hasLoss ? "seen " : ""}together at`;
     else if (answer?.earlier)
       found = `no result back to ${time(answer.earlier)} has most together.`;
     setTexts(this.#root, {
