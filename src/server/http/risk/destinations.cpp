@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "http/access.hpp"
 #include "http/risk/risk_api.hpp"
 #include "screen/json.hpp"
 
@@ -32,6 +33,7 @@ std::ptrdiff_t count_rules_to(const Catalog& catalog, const std::string& destina
 
 void RiskApi::handle_destination(const Request& request, const Call& call, const Asker& asker) {
   if (only_reads(request)) {
+    require(call.who, users::Action::kRead);
     return read(asker, [=, this] { return get_destinations(call.who, call.key); });
   }
   if (call.is_delete) {
