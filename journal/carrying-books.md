@@ -37,4 +37,4 @@ The present one is known from the catalog, and never at risk.
 - The first plan stored how far each gateway had carried, to know whether it was whole. Comparing the catalog with the files every 10 s needs no stored mark, and also finds files that were removed.
 - A gateway that lacked an attachment answered as one whose log starts late, and the reader took the answer that started earliest. That need not be the one with the files. A page now says how much it lacks, and a present book is lost only once every gateway has answered.
 - A refilled gateway first asked one other what it had carried. Five of 40 seeds then lost a book's first kept stretch: gateways delete at different times, and it had copied its log from the third. It now asks each.
-- Two more seeds damaged the files of the one gateway that still had the oldest steps, and so the only copy of the books at those. Nothing can mend that, so the campaign damages only what has a second copy.
+- Two more seeds damaged the files of the one gateway that still had the oldest steps, and so the only copy of the books at those. Nothing can mend that, so the campaign excuses just those copies. It first spared that gateway all damage, which a tester (a model) found too lenient.

@@ -81,6 +81,12 @@ def test_a_bad_first_line_or_an_endless_one_stops_nothing_else(cluster):
     assert held(cluster, "a") == {"OLD": 1, "KO": 1, "JPM": 3}
 
 
+def test_other_headings_are_refused_after_an_empty_line_too(cluster):
+    put(cluster, "a")
+    assert "line 2: the columns" in follow(cluster, "\nbook,symbol,quantity\na,KO,100\n").stderr
+    assert held(cluster, "a") == {"OLD": 1}
+
+
 def test_python_names_each_bad_trade_and_sets_all_others(cluster):
     put(cluster, "a", "b")
     rows = [("a", f"S{number}", number + 1) for number in range(1500)]

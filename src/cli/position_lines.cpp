@@ -40,8 +40,10 @@ bool only_parts_words(std::string_view label) {
 
 }  // namespace
 
-bool is_heading_line(std::string_view line) {
+bool PositionLineParser::is_heading(std::string_view line, std::size_t number) {
+  if (has_begun_ && number > 1) return false;
   const Row cells = split(line);
+  has_begun_ = !cells.empty();
   double value = 0;
   if (cells.empty() || (cells.size() == 3 && absl::SimpleAtod(cells[2], &value))) return false;
   if (cells.size() == 3 && positions::is_headed(cells[2], " value marketvalue ") &&
@@ -49,8 +51,9 @@ bool is_heading_line(std::string_view line) {
     return true;
   }
   throw Error(
-      "line 1: the columns must be book, symbol and value, which is a position's new value, in "
-      "that order and between commas");
+      "line {}: the columns must be book, symbol and value, which is a position's new value, in "
+      "that order and between commas",
+      number);
 }
 
 void PositionLineParser::find_book(const std::string& label, PositionLine& line) {
@@ -93,7 +96,7 @@ ManyBooks read_position_lines(const std::string& path) {
   PositionLineParser parser;
   auto last = books.end();
   const auto take = [&](std::string_view line, std::size_t number) {
-    if (number == 1 && is_heading_line(line)) return;
+    if (parser.is_heading(line, number)) return;
     try {
       std::optional<PositionLine> own = parser.parse(line);
       if (!own) return;

@@ -20,14 +20,15 @@ struct PositionLine {
   std::string doubt;
 };
 
-/// For line 1. Throws Error for other headings, since the rest may then be quantities or changes.
-bool is_heading_line(std::string_view line);
-
 /// Takes a label such as `Crédit (EU)` for the book that `books load` makes of it, unless it may
 /// mean another: if it has a mark that does more than part words, or another label has that name.
 /// A book's own name always means that book.
 class PositionLineParser {
  public:
+  /// Whether it is a file's first line that is not empty, and has our headings. Throws Error for
+  /// other headings, since the rest may then be quantities or changes. Call it for every line.
+  bool is_heading(std::string_view line, std::size_t number);
+
   /// Nothing for an empty line. Throws Error for any other that is no position.
   std::optional<PositionLine> parse(std::string_view line);
 
@@ -36,6 +37,7 @@ class PositionLineParser {
 
   /// By name, the label that stands for it.
   std::map<std::string, std::string, std::less<>> labels_;
+  bool has_begun_ = false;
 };
 
 /// By book, the symbols with their values.

@@ -35,7 +35,7 @@ void WaitingTrades::read(const std::stop_token& stop) {
 WaitingTrades::Newest WaitingTrades::read_some(bool& has_more) {
   Newest newest;
   const auto take = [&](std::string_view line, std::size_t number) {
-    if (number == 1 && is_heading_line(line)) return;
+    if (parser_.is_heading(line, number)) return;
     try {
       if (auto trade = parser_.parse(line)) {
         if (!trade->doubt.empty()) withdraw(*trade, newest);

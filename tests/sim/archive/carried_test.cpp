@@ -62,19 +62,30 @@ struct Booked : Archived {
     }
   }
 
-  log::Status log_of(std::string_view name) {
-    return rig.gateways.at(std::string(name)).lock()->gateway.replica().status();
+  log::Status log_of(const char* name) {
+    return rig.gateways.at(name).lock()->gateway.replica().status();
   }
 
-  /// It then has the only copy of its oldest steps, and of the books at those.
-  bool keeps_most(std::string_view victim) {
-    return std::ranges::all_of(kGateways, [&](const char* name) {
-      return name == victim || log_of(name).first_marked > log_of(victim).first_marked;
-    });
+  /// Damage to its files may take what no other gateway has, in its log or beside it.
+  void excuse_sole_copies(std::string_view victim) {
+    for (const auto& [key, past] : books) {
+      for (const Put& each : past) {
+        const auto has_it = [&](const char* name) {
+          const auto first =
+              rig.gateways.at(name).lock()->gateway.replica().first_key(kCatalogStream);
+          return name != victim && (std::cmp_less_equal(first.value_or(INT64_MAX), each.revision) ||
+                                    std::ranges::count(carried_by(name), each.positions) != 0);
+        };
+        if (each.until != INT64_MAX && std::ranges::none_of(kGateways, has_it)) {
+          excused.insert(each.positions);
+        }
+      }
+    }
   }
 
   /// Runs until every gateway has deleted all that it has now.
   void outlast() {
+    ASSERT_TRUE(await_ready());
     const log::Index end = log_of("g1").applied;
     const auto has_deleted = [&](const char* name) { return log_of(name).first_marked > end; };
     for (int minute = 0; !std::ranges::all_of(kGateways, has_deleted); ++minute) {
@@ -89,7 +100,7 @@ struct Booked : Archived {
     std::vector<std::string> found;
     for (const auto& [key, past] : books) {
       for (const Put& each : past) {
-        if (each.until < first) continue;
+        if (each.until < first || excused.contains(each.positions)) continue;
         const bool is_present = each.until == INT64_MAX;
         const AttachmentPlace place{
             is_present ? catalog.copy().find(key)->attached_in() : each.revision, key};
@@ -133,6 +144,7 @@ struct Booked : Archived {
   }
 
   int puts = 0;
+  std::set<std::string> excused;
   std::map<std::string, std::vector<Put>> books;
 };
 
@@ -343,7 +355,8 @@ TEST_P(CarryingAmidFaults, KeepsEveryBookForAsLongAsItsSteps) {
         it.refill(victim);
         break;
       case 1:
-        if (!it.keeps_most(victim)) it.damage(victim, false);
+        it.excuse_sole_copies(victim);
+        it.damage(victim, false);
         break;
       case 2:
         machine.lose_power();

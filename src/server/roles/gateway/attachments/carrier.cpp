@@ -13,8 +13,9 @@ namespace {
 
 constexpr std::size_t kReadBytes = 2 << 20;
 constexpr Duration kRetryDelay = 1s;
-/// A file is read again this often, and whatever is lacking is asked for.
+/// So many files are read again this often, and whatever is lacking is asked for.
 constexpr Duration kCheckPeriod = 10s;
+constexpr std::size_t kScrubbedFiles = 32;
 /// A single gateway gives a file that it cannot read this long to recover.
 constexpr Duration kDamagePatience = 10min;
 
@@ -207,7 +208,7 @@ void AttachmentCarrier::check_files() {
   const auto found = std::make_shared<Findings>(Findings{listed_});
   const auto check = [found, present = committed_.catalog().attached(), first = first_revision(),
                       kept_from = kept_from()](AttachmentFiles& files) {
-    files.scrub();
+    files.scrub(kScrubbedFiles);
     files.keep_needed(present, kept_from);
     found->lacking.insert(present.begin(), present.lower_bound(AttachmentPlace{first, {}}));
     std::erase_if(found->lacking, [&](const auto& place) { return files.has(place); });

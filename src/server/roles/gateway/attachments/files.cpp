@@ -212,8 +212,11 @@ void AttachmentFiles::keep_needed(const Catalog::Attached& present, std::uint64_
   for (const std::uint64_t number : due) write({}, number);
 }
 
-void AttachmentFiles::scrub() {
-  if (files_.empty()) return;
+void AttachmentFiles::scrub(std::size_t most) {
+  for (std::size_t left = std::min(most, files_.size()); left > 0; --left) scrub_next();
+}
+
+void AttachmentFiles::scrub_next() {
   const auto next = files_.upper_bound(scrubbed_);
   scrubbed_ = (next != files_.end() ? next : files_.begin())->first;
   const Spots sound = scan(scrubbed_);

@@ -40,8 +40,8 @@ class AttachmentFiles {
   /// all later ones. Those are the ones that applied at any time which the log still has.
   void keep_needed(const Catalog::Attached& present, std::uint64_t kept_from);
 
-  /// Reads the next file from the medium again.
-  void scrub();
+  /// Reads the next files from the medium again.
+  void scrub(std::size_t most);
   /// If damage has been found since the last call, those that it is known to have hit.
   std::optional<std::vector<AttachmentPlace>> take_damage() { return std::exchange(damage_, {}); }
 
@@ -63,6 +63,7 @@ class AttachmentFiles {
   Spots scan(std::uint64_t number);
   void note(const AttachmentPlace& place, const Spot& spot);
   Spots::iterator forget(Spots::iterator spot);
+  void scrub_next();
   void note_damage(std::uint64_t number);
   Spots::iterator lose(Spots::iterator spot);
   /// Writes one file with these and with what is used of `old`, which it then removes.
