@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(comove VERSION 0.8.0 LANGUAGES C CXX)
+project(comove VERSION 0.9.0 LANGUAGES C CXX)
 
 include(cmake/Compiler.cmake)
 include(cmake/Dependencies.cmake)

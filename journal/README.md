@@ -249,6 +249,24 @@ options that lost.
 | [outside-check-session-3](outside-check-session-3.md) | Edits, trades, gains and residuals, tried from outside |
 | [outside-check-of-0.8](outside-check-of-0.8.md) | Each promise, with trades, gains, crowds, recorders and an upgrade from 0.7.0; a restore that a recorder missed |
 
+## The bug round of 0.9.0
+
+| Entry | About |
+|---|---|
+| [a-place-never-goes-backwards](a-place-never-goes-backwards.md) | A place never goes backwards |
+| [carrying-books](carrying-books.md) | Carrying books past retention |
+| [damage-and-silence-in-a-store](damage-and-silence-in-a-store.md) | Telling damage from an outage, and waiting for no place |
+| [dating-shares](dating-shares.md) | Dating shares |
+| [every-version-has-a-verdict](every-version-has-a-verdict.md) | Every version has a verdict |
+| [followers-and-the-logs-identity](followers-and-the-logs-identity.md) | Followers go by the log's identity |
+| [group-id-floor](group-id-floor.md) | One floor for group ids |
+| [kafka-spread-symbols](kafka-spread-symbols.md) | A symbol whose venues lie in several partitions |
+| [late-trades](late-trades.md) | Late trades, and changes that trades starve |
+| [partitions](partitions.md) | A partition is a column |
+| [same-quotes](same-quotes.md) | Knowing the same quotes in another form |
+| [the-catalogs-door](the-catalogs-door.md) | The catalog's door |
+| [two-readers-of-positions](two-readers-of-positions.md) | Two readers of positions, and one set of cases |
+
 ## Not in the product
 
 Speed work that followed 0.4.0 and was left out, so that its bugs could be fixed first. Its measurements still hold for its own code.
@@ -874,7 +892,7 @@ Those that are still open are in the README's known issues.
 | [twin-stopped-at-a-repeated-hour](bugs/twin-stopped-at-a-repeated-hour.md) | A twin could not return over a repeated hour that it had stored |
 | [clock-outside-the-certificate](bugs/clock-outside-the-certificate.md) | A node whose clock was before the certificate's start never joined, and `status` called an expired one down |
 | [deep-queue-deposes-leaders](bugs/deep-queue-deposes-leaders.md) | A backfill through a deep queue left the log with no lasting leader |
-| [founding-that-never-starts](bugs/founding-that-never-starts.md) | Faults around a founding can leave a restored log gated. It is open. |
+| [founding-that-never-starts](bugs/founding-that-never-starts.md) | Crashes around a founding left a restored log gated |
 | [invitation-overtakes-entries](bugs/invitation-overtakes-entries.md) | A hand-over failed while followers passed entries on |
 | [clock-wraps-with-the-newest-first](bugs/clock-wraps-with-the-newest-first.md) | A clock that turns back went unseen if the newest row came first |
 | [stray-comma-in-a-list](bugs/stray-comma-in-a-list.md) | A stray comma or round brackets cost a list its symbols |
@@ -907,3 +925,105 @@ Those that are still open are in the README's known issues.
 | [forwarded-ports-after-a-restore](bugs/forwarded-ports-after-a-restore.md) | After a restore, clients left their forwarded ports |
 | [result-watch-skipped-the-first-seat](bugs/result-watch-skipped-the-first-seat.md) | `feed` with an old cluster file never found its results |
 | [grown-test-awaits-another-log](bugs/grown-test-awaits-another-log.md) | A simulation waited for a gateway that keeps another log |
+| [a-books-past-went-before-its-prices](bugs/a-books-past-went-before-its-prices.md) | Retention took a book's past before its prices |
+| [alerters-changes-ended-the-publishers](bugs/alerters-changes-ended-the-publishers.md) | The alerter's own changes ended each publisher |
+| [alertmanager-missed-a-resolution](bugs/alertmanager-missed-a-resolution.md) | Alertmanager missed a resolution if its clock was behind |
+| [alerts-acknowledged-unseen](bugs/alerts-acknowledged-unseen.md) | Alerts were acknowledged unseen |
+| [archive-off-loses-the-books](bugs/archive-off-loses-the-books.md) | `archive off` just after a restore lost the books |
+| [backup-cannot-mend-an-index](bugs/backup-cannot-mend-an-index.md) | A sound backup could not mend a lost index |
+| [backup-loses-what-it-had](bugs/backup-loses-what-it-had.md) | A backup lost what it had, in three ways |
+| [batch-of-trades-ended-the-publisher](bugs/batch-of-trades-ended-the-publisher.md) | One batch of trades ended each publisher |
+| [book-shown-from-before-its-share](bugs/book-shown-from-before-its-share.md) | A reader saw a book from before it was shared |
+| [catalog-burst-the-checkpoint](bugs/catalog-burst-the-checkpoint.md) | The catalog burst the checkpoint |
+| [commands-take-sites-from-the-file](bugs/commands-take-sites-from-the-file.md) | Commands took the sites from the caller's file |
+| [confirmed-layout-hid-shorts](bugs/confirmed-layout-hid-shorts.md) | A confirmed layout counted shorts as longs |
+| [corrected-misprints-leave-a-gain](bugs/corrected-misprints-leave-a-gain.md) | Corrected misprints left a false gain |
+| [costly-rules-silenced-the-others](bugs/costly-rules-silenced-the-others.md) | One user's costly rules silenced the others' |
+| [cut-off-correlator-after-a-restore](bugs/cut-off-correlator-after-a-restore.md) | One cut-off correlator stopped all results after a restore |
+| [cut-off-publisher-went-on-sending](bugs/cut-off-publisher-went-on-sending.md) | A publisher that was cut off went on sending |
+| [dead-destination-silenced-the-others](bugs/dead-destination-silenced-the-others.md) | One user's dead destination silenced the others' alerts |
+| [dead-line-passed-for-a-close](bugs/dead-line-passed-for-a-close.md) | A dead main line passed for a close |
+| [deviations-were-silent](bugs/deviations-were-silent.md) | Rules on deviations were silent for new names and long steps |
+| [distant-store-keeps-second-copies](bugs/distant-store-keeps-second-copies.md) | A distant store kept a second copy of each upload for ever |
+| [drill-mixes-with-the-real-cluster](bugs/drill-mixes-with-the-real-cluster.md) | A drill mixed with the real cluster, in three ways |
+| [dropped-through-told-of-others](bugs/dropped-through-told-of-others.md) | `dropped_through` told when others had alerts |
+| [event-rule-missed-break-ups](bugs/event-rule-missed-break-ups.md) | A rule on events missed break-ups |
+| [file-fed-again-with-its-zone](bugs/file-fed-again-with-its-zone.md) | A file that was fed again with `--zone` was stored twice |
+| [fold-that-did-not-fit](bugs/fold-that-did-not-fit.md) | A fold that did not fit stopped all trades, or froze a book |
+| [follow-lost-an-emptied-files-trades](bugs/follow-lost-an-emptied-files-trades.md) | `books follow` lost the trades of a file that was emptied during an outage |
+| [follow-set-trades-in-another-book](bugs/follow-set-trades-in-another-book.md) | `books follow` set one book's trades in another |
+| [follower-held-up-by-its-check](bugs/follower-held-up-by-its-check.md) | A follower's check for restores held up its messages |
+| [follower-lost-its-first-results](bugs/follower-lost-its-first-results.md) | Followers lost their first results |
+| [follower-missed-a-restore](bugs/follower-missed-a-restore.md) | Followers missed a restore |
+| [follower-stuck-in-a-gap](bugs/follower-stuck-in-a-gap.md) | Followers hung in a gap, or crawled through it |
+| [follower-took-a-new-first-view](bugs/follower-took-a-new-first-view.md) | A follower took a new first view for a restore |
+| [followers-erased-each-other](bugs/followers-erased-each-other.md) | Followers of two views erased each other's place |
+| [gains-fill-the-publisher](bugs/gains-fill-the-publisher.md) | Questions about gains took gigabytes, and locked other users out |
+| [given-up-batch-undid-a-later-change](bugs/given-up-batch-undid-a-later-change.md) | A batch that was given up undid a later trade or put |
+| [group-ids-used-again](bugs/group-ids-used-again.md) | Group ids were used again |
+| [hanging-place-stops-the-other](bugs/hanging-place-stops-the-other.md) | A place that hung stopped the other, and nothing alerted |
+| [json-trade-withdrew-its-venue](bugs/json-trade-withdrew-its-venue.md) | A trade in JSON withdrew its venue's quote |
+| [kafka-backlog-over-a-narrow-link](bugs/kafka-backlog-over-a-narrow-link.md) | A Kafka backlog was never read over a narrow link |
+| [kafka-cursor-of-the-example-refused](bugs/kafka-cursor-of-the-example-refused.md) | `feed kafka://` refused the lines of 0.7.0's relay |
+| [kafka-feed-of-a-site-needed-the-main-log](bugs/kafka-feed-of-a-site-needed-the-main-log.md) | A site's Kafka feed needed the main log to start |
+| [kafka-lead-in-forgot-its-venues](bugs/kafka-lead-in-forgot-its-venues.md) | A bad message in the lead-in emptied the book of venues |
+| [kafka-messages-unaccounted](bugs/kafka-messages-unaccounted.md) | A binary message stopped a topic, and a price out of range vanished |
+| [kafka-passing-error-ended-the-run](bugs/kafka-passing-error-ended-the-run.md) | A fetch that timed out ended `feed kafka://` |
+| [kafka-quiet-partition-had-no-cursor](bugs/kafka-quiet-partition-had-no-cursor.md) | A Kafka partition with no quote yet had no cursor |
+| [kafka-remade-behind-the-queue](bugs/kafka-remade-behind-the-queue.md) | A topic that was made anew behind a full queue passed for the old |
+| [kafka-restart-read-other-fields](bugs/kafka-restart-read-other-fields.md) | A restart of `feed kafka://` read other fields |
+| [kafka-venues-joined-in-part](bugs/kafka-venues-joined-in-part.md) | Venues in several partitions gave prices that never existed |
+| [kafka-view-moved-to-a-new-partition](bugs/kafka-view-moved-to-a-new-partition.md) | A view's results moved to another partition |
+| [latest-had-two-kinds-of-503](bugs/latest-had-two-kinds-of-503.md) | /v1/latest had two kinds of 503 |
+| [left-out-row-was-saved](bugs/left-out-row-was-saved.md) | A row that was shown as left out was saved |
+| [lesser-log-takes-the-archive](bugs/lesser-log-takes-the-archive.md) | A log that had less took the archive over |
+| [line-stored-twice-after-two-restores](bugs/line-stored-twice-after-two-restores.md) | A line was stored twice after two restores |
+| [link-to-whoever-took-the-address](bugs/link-to-whoever-took-the-address.md) | A node stayed linked to whoever had taken its peer's address |
+| [managing-resets-a-readers-gains](bugs/managing-resets-a-readers-gains.md) | The right to manage a book made a reader's gains start again |
+| [many-books-stopped-retention](bugs/many-books-stopped-retention.md) | Many books stopped retention until the disks were full |
+| [many-books-were-slow-to-hold-and-list](bugs/many-books-were-slow-to-hold-and-list.md) | Many books were slow to hold, reinstate and list |
+| [new-alias-wiped-out-a-position](bugs/new-alias-wiped-out-a-position.md) | A new alias wiped out a position |
+| [node-alone-ignores-a-restore](bugs/node-alone-ignores-a-restore.md) | A node that ran alone ignored a restore |
+| [old-groups-as-a-preview](bugs/old-groups-as-a-preview.md) | Old groups passed for a preview |
+| [older-program-passes-a-newer-backup](bugs/older-program-passes-a-newer-backup.md) | An older program passed a backup that it could not read |
+| [one-book-kept-disks-full](bugs/one-book-kept-disks-full.md) | One book kept full disks full for good |
+| [one-refused-trade-stopped-all](bugs/one-refused-trade-stopped-all.md) | One refused trade stopped all others |
+| [out-destroys-its-input](bugs/out-destroys-its-input.md) | `--out` destroyed its input, and a failed export emptied its file |
+| [outage-and-end-were-told-twice](bugs/outage-and-end-were-told-twice.md) | An outage, and the end of a breach, were told twice |
+| [own-cursor-mixes-kinds-of-price](bugs/own-cursor-mixes-kinds-of-price.md) | A program's own cursor let a line mix traded and adjusted prices |
+| [parquet-beside-its-csv](bugs/parquet-beside-its-csv.md) | A table beside its CSV was stored twice |
+| [parquet-types-guessed-again](bugs/parquet-types-guessed-again.md) | Parquet's types were guessed again from its text |
+| [paths-misread](bugs/paths-misread.md) | Folders were misread, and differently in archives |
+| [plus-became-a-space](bugs/plus-became-a-space.md) | A plus became a space |
+| [prices-in-32nds](bugs/prices-in-32nds.md) | Prices in 32nds were read as thousands |
+| [quiet-line-missing-after-a-restart](bugs/quiet-line-missing-after-a-restart.md) | A quiet line was missing from every result after a restart |
+| [quiet-night-began-too-early](bugs/quiet-night-began-too-early.md) | The test of a quiet night began before the night |
+| [reach-leaks-into-the-usual-size](bugs/reach-leaks-into-the-usual-size.md) | A file and a cluster gave other residual graphs |
+| [report-file-was-another-report](bugs/report-file-was-another-report.md) | The report's file was another report than its page |
+| [revoke-succeeds-past-a-cut-off-node](bugs/revoke-succeeds-past-a-cut-off-node.md) | `revoke` reported success while a site still took the token |
+| [rights-differ-from-their-table](bugs/rights-differ-from-their-table.md) | `operate` or `create` alone allowed nothing |
+| [rotten-object-passes-for-an-outage](bugs/rotten-object-passes-for-an-outage.md) | One rotten object passed for an outage |
+| [rule-on-every-book-was-late](bugs/rule-on-every-book-was-late.md) | A rule on every book saw a new book late, and missed a version at a failover |
+| [rule-on-every-book-was-silent](bugs/rule-on-every-book-was-silent.md) | A rule on every book was silent about the books that it could not check |
+| [rules-read-without-rights](bugs/rules-read-without-rights.md) | A rule from unsecured days, or of a revoked user, read books |
+| [rules-states-aborted-the-gateways](bugs/rules-states-aborted-the-gateways.md) | Rules' states aborted the gateways, and rules on every book had no bound |
+| [save-stopped-at-a-traded-book](bugs/save-stopped-at-a-traded-book.md) | A save of many books stopped at a traded one, and did not say so |
+| [schema-silences-two-checks](bugs/schema-silences-two-checks.md) | A saved schema silenced two checks |
+| [screens-false-words-and-dead-ends](bugs/screens-false-words-and-dead-ends.md) | The screen's false words and dead ends |
+| [search-said-not-seen](bugs/search-said-not-seen.md) | The search said "not seen in the feed" of stocks that it has |
+| [service-and-image-lack-parts](bugs/service-and-image-lack-parts.md) | The service never reported its start, and the image lacked three files |
+| [site-founded-anew-has-no-archive](bugs/site-founded-anew-has-no-archive.md) | A site that was founded anew could not be archived |
+| [spells-across-gaps](bugs/spells-across-gaps.md) | Spells ran across versions with no result |
+| [stale-key-used-again](bugs/stale-key-used-again.md) | A restarted watch used a stale message's key again |
+| [table-of-splits-read-in-part](bugs/table-of-splits-read-in-part.md) | A table of splits ignored `--zone`, and all but the first file of an archive |
+| [thin-stock-called-unmatched](bugs/thin-stock-called-unmatched.md) | A thin or still stock was called unmatched |
+| [three-mismatches-of-the-api](bugs/three-mismatches-of-the-api.md) | Three mismatches of the API |
+| [trades-starved-their-book](bugs/trades-starved-their-book.md) | Trades starved other changes of their book, which then flooded the log |
+| [two-posts-had-one-webhook-id](bugs/two-posts-had-one-webhook-id.md) | Posts with different alerts had one `webhook-id` |
+| [unit-in-a-heading-ignored](bugs/unit-in-a-heading-ignored.md) | A book in pence or millions, or with a multiplier, was misread |
+| [user-info-never-asked](bugs/user-info-never-asked.md) | Nobody could sign in at a provider that keeps claims in UserInfo |
+| [usual-close-hid-the-next-opening](bugs/usual-close-hid-the-next-opening.md) | A usual close hid any interruption of the next opening |
+| [view-shown-from-before-its-share](bugs/view-shown-from-before-its-share.md) | A reader saw a list's history from before it was shared |
+| [watch-did-not-sync-its-output](bugs/watch-did-not-sync-its-output.md) | `watch` synced its position, and not its output |
+| [what-the-first-rows-lack](bugs/what-the-first-rows-lack.md) | What a file's first rows lacked was ignored for good |
+| [with-and-against-reversed](bugs/with-and-against-reversed.md) | With and against were reversed |
