@@ -430,10 +430,32 @@ TEST(Catalog, EveryKindHasABudgetAndFullRoomsRefuseOnlyTheirOwnKinds) {
     const std::string filling(budget_of(filled.room) / kWeight - 100, 'x');
     catalog.apply(write(std::string(filled.prefix), filling), {});
     for (const KeyRules& other : key_rules()) {
-      if (other.kind == KeyKind::kRestored || other.kind == filled.kind) continue;
+      // The first is always made, and the second would replace the filling.
+      if (other.kind == KeyKind::kRestored) continue;
+      if (other.kind == filled.kind && !other.prefix.ends_with('/')) continue;
       const std::string key = prefix_of(other.kind) + (other.prefix.ends_with('/') ? "a" : "");
       wire::CatalogChange change = write(key, std::string(100, 'x'));
       admit(change, catalog, kWeight);
+      EXPECT_EQ(catalog.decide(change), other.room == filled.room ? Outcome::FULL : Outcome::MADE)
+          << key << " beside " << filled.prefix;
+    }
+  }
+}
+
+TEST(Catalog, InFormat7FourRoomsCanBeFullAndRefuseOnlyTheirOwnKinds) {
+  const std::map<Room, std::size_t> budgets{{Room::kViews, 32 << 20},
+                                            {Room::kBooks, 48 << 20},
+                                            {Room::kRules, 48 << 20},
+                                            {Room::kOperators, 32 << 20}};
+  for (const KeyRules& filled : key_rules()) {
+    if (!budgets.contains(filled.room)) continue;
+    Catalog catalog;
+    const std::string filling(budgets.at(filled.room) - 100, 'x');
+    catalog.apply(write(std::string(filled.prefix), filling), {});
+    for (const KeyRules& other : key_rules()) {
+      const std::string key = prefix_of(other.kind) + (other.prefix.ends_with('/') ? "a" : "");
+      wire::CatalogChange change = write(key, std::string(100, 'x'));
+      admit(change, catalog);
       EXPECT_EQ(catalog.decide(change), other.room == filled.room ? Outcome::FULL : Outcome::MADE)
           << key << " beside " << filled.prefix;
     }
