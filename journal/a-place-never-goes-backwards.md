@@ -31,5 +31,6 @@ Two first backups can build different trees under the same names, if `--days` de
 
 **Wrong guesses.** We first saved the restored point again after a take-over, so that the place would never be without one. That cannot work for a restore from folders, so the error names `--displaced` instead.
 The simulator's checker first called an accepted loss a step back, since the hidden point stays the newest until the heir saves its own.
+One of 480 further seeds then found a real gap. A held backup of an ancestor wrote `owner` after its heir's backup had ended, which hid the heir's point. A backup's points now count under an ancestor too.
 
 **Tests.** `tests/sim/archive/procedures_test.cpp` compares entries' bytes, and knows no lineage or era. Two sabotages show that it bites. `scripts/simulate --archive` runs more seeds.

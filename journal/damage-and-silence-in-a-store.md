@@ -19,5 +19,5 @@ A backup also refuses a place that has a `newest` and no readable point. A comma
 
 **What is left.** The turn that first meets the silence still takes 20 s, so the sound place gets that one upload late. A read waits 1 s, once, and then prefers the other place.
 
-**Cost.** Each write copies its object once more, and a whole read of a file asks for its size first. We did not time either.
+**Cost.** Each write copies its object once more, and a whole read of a file asks for its size first. On a busy machine, `verify` of a folder of 60 KB took 30 and 36 ms against 30 and 37 in 0.8.0, and of 2.3 MB 36 and 38 against 34 and 41. `restore` took 46 to 54 ms against 35 to 123. We timed no large archive.
 A thread may be left in a call when the program exits, so OpenSSL is no longer cleaned up then.

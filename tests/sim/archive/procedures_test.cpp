@@ -245,6 +245,23 @@ TEST_F(Procedures, ASlowerBackupUndoesNothingWhereverItIsHeld) {
   }
 }
 
+TEST_F(Procedures, NorDoesItUndoTheBackupOfARestoredLog) {
+  const archive::Restorable earlier = newest();
+  restore_newest();
+  run_for(1min);
+  const wire::LogIdentity heir = newest().point.lineage().identity();
+  for (int held_at = 0; held_at < 60; ++held_at) {
+    backup->objects.clear();
+    backup->before_call = [&, call = 0](const std::string&) mutable {
+      if (call++ != held_at) return;
+      EXPECT_EQ(back_up(newest()), "");
+    };
+    back_up(earlier);
+    backup->before_call = nullptr;
+    ASSERT_EQ(archive::load_newest(*backup, "main").point.lineage().identity(), heir) << held_at;
+  }
+}
+
 TEST_F(Procedures, ABackupInColdStorageIsNotStartedAnew) {
   EXPECT_EQ(back_up(newest()), "");
   run_for(40s);

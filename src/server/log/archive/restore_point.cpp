@@ -49,6 +49,13 @@ auto recency(const wire::RestorePoint& point) {
                     state.first_whole(), state.first_marked());
 }
 
+/// A backup that was held up may name its log the owner after a later one has saved an heir's
+/// point.
+bool counts_under(const wire::Lineage& owner, const wire::RestorePoint& point) {
+  return is_or_succeeds(owner, point.lineage()) ||
+         (point.log_format() != 0 && is_or_succeeds(point.lineage(), owner));
+}
+
 /// An object of a fixed name.
 struct Slot {
   /// Its ColdObject, if it is in cold storage.
@@ -158,7 +165,7 @@ std::vector<wire::RestorePoint> list_points(ObjectStore& store, const std::strin
     Slot slot(store, name);
     if (name == newest_name(folder)) knows_last_saved = slot.point.has_value();
     if (slot.cold && !knows_last_saved) std::rethrow_exception(slot.cold);
-    if (slot.point && (!owner || is_or_succeeds(*owner, slot.point->lineage()))) {
+    if (slot.point && (!owner || counts_under(*owner, *slot.point))) {
       points.push_back(std::move(*slot.point));
     }
   }
