@@ -33,6 +33,9 @@ screens:
   type: ClusterIP
   annotations: {}
 
+# The seconds for which a pod that is to stop goes on, while no other can do its work.
+stopPatience: 600
+
 zoneLabel: topology.kubernetes.io/zone
 nodeSelector: {}
 tolerations: []

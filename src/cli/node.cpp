@@ -22,6 +22,7 @@
 #include "machines/agent.hpp"
 #include "monitoring/monitor_server.hpp"
 #include "monitoring/readiness.hpp"
+#include "monitoring/relief.hpp"
 #include "node/double_watch.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
@@ -45,6 +46,8 @@ struct Options {
   std::string host;
   std::string data;
   std::string assignment;
+  std::string machine;
+  double stop_patience_s = 0;
   double busy_mb_s = 32;
   std::filesystem::path trace;
 };
@@ -171,6 +174,7 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
   const auto role = make_own_role(env, cluster, spec, is_double);
   wire::NodeStatus identity;
   identity.set_pid(::getpid());
+  identity.set_machine(options.machine);
   identity.set_boot(env.entropy());
   identity.set_data(std::filesystem::absolute(options.data));
   const std::filesystem::path share = std::filesystem::path(identity.data()).parent_path();
@@ -199,7 +203,7 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
   const Handle trimming = give_back_freed_memory(env, spec.role);
 
   Handle deadline;
-  const Handle interrupt = env.on_interrupt([&] {
+  const auto leave = [&] {
     deadline = env.after(kLeaveTimeout, [&] { env.stop(); });
     const auto done = [&env, parts = std::make_shared<int>(screens ? 3 : 2)] {
       if (--*parts == 0) env.stop();
@@ -207,6 +211,11 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
     registry.flush_audit(done);
     if (screens) screens->flush_audit(done);
     role->leave(done);
+  };
+  Handle relief;
+  const Handle interrupt = env.on_interrupt([&] {
+    const auto patience = std::chrono::duration_cast<Duration>(options.stop_patience_s * 1s);
+    relief = await_relief(env, cluster, spec, status, relief ? 0s : patience, leave);
   });
   env.run();
 }
@@ -241,6 +250,11 @@ void add_node(CLI::App& app) {
   which.add_option("--name", options->name, "Its name, such as gateway-1");
   which.add_option("--host", options->host, "Its host, if that has no other node");
   command.add_option("--data", options->data, "The node's own folder")->required();
+  command.add_option("--machine", options->machine, "The machine, if its host is a container");
+  command
+      .add_option("--stop-patience", options->stop_patience_s,
+                  "Seconds to go on after SIGTERM while no other node can do its work")
+      ->check(CLI::Range(0.0, 86'400.0));
   // `up` gives this to a node that the cluster file does not list.
   command.add_option("--assignment", options->assignment)->group("");
   command

@@ -157,6 +157,22 @@ def test_the_chart_refuses_a_file_of_another_namespace_and_an_unknown_value(tmp_
     assert "replicas" in helm_template(file, "-n", "markets", "--set=replicas=3").stderr
 
 
+def test_gateways_are_spread_strictly_by_one_key_and_past_tainted_machines(tmp_path):
+    file = plan(tmp_path / "plan")
+    for flags, strict in ([], "topology"), (["--set=zoneLabel="], "kubernetes.io/hostname"):
+        rules = helm_template(file, "-n", "markets", *flags).stdout.split("- topologyKey: ")[1:]
+        assert all("nodeTaintsPolicy: Honor" in rule for rule in rules)
+        [rule] = (rule for rule in rules if "DoNotSchedule" in rule)
+        assert rule.startswith(strict)
+
+
+def test_names_that_the_chart_could_not_take_are_refused_by_the_plan(tmp_path):
+    names = tmp_path / "names.csv"
+    names.write_text("symbol,name,sector\n" + "".join(f"S{n},{'x' * 40},y\n" for n in range(25000)))
+    with pytest.raises(AssertionError, match="under Kubernetes the limit"):
+        plan(tmp_path / "plan", "--names", names)
+
+
 def test_new_settings_restart_no_pod(tmp_path):
     file = plan(tmp_path / "plan", "--threshold", 0.4)
 

@@ -5,6 +5,7 @@ import contextlib
 import http.client
 import itertools
 import os
+import re
 import ssl
 import subprocess
 import tempfile
@@ -59,7 +60,9 @@ class Kubelet(contextlib.ExitStack):
         ip("link add pods type bridge")
         ip("address add 10.9.0.1/24 dev pods")
         ip("link set pods up")
-        self.callback(lambda: [self.stop(name) for name in list(self.pods)])
+        # While the log runs, the last pod of a set would serve on.
+        self.callback(lambda: [self.stop(name) for name in sorted(
+            self.pods, key=lambda name: "gateway" not in name)])
 
     def take(self, objects):
         """The pods' names, for each set. Running pods get the new files."""
@@ -95,7 +98,8 @@ class Kubelet(contextlib.ExitStack):
         pod.env = {each["name"]: each.get("value", name) for each in pod.container["env"]}
         with (self.folder / f"{name}.log").open("a") as log:
             pod.process = self.execute(
-                name, *(word.replace("$(POD)", name) for word in pod.container["args"]), stderr=log)
+                name, *(re.sub(r"\$\((POD|MACHINE)\)", name, it) for it in pod.container["args"]),
+                stderr=log)
 
     def execute(self, name, *arguments, **options):
         pod = self.pods[name]

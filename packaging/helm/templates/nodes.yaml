@@ -25,6 +25,7 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      terminationGracePeriodSeconds: {{ add $values.stopPatience 30 }}
       imagePullSecrets: {{ toJson $values.image.pullSecrets }}
       nodeSelector: {{ toJson $values.nodeSelector }}
       tolerations: {{ toJson $values.tolerations }}
@@ -33,8 +34,10 @@ spec:
         {{- if . }}
         - topologyKey: {{ . }}
           maxSkew: 1
-          # A gateway's disk keeps it in the zone where it first ran.
-          whenUnsatisfiable: {{ eq $set.role "gateway" | ternary "DoNotSchedule" "ScheduleAnyway" }}
+          # A gateway's disk keeps it in the zone where it first ran. Two strict keys may conflict.
+          {{- $strict := and (eq $set.role "gateway") (eq . ($values.zoneLabel | default .)) }}
+          whenUnsatisfiable: {{ $strict | ternary "DoNotSchedule" "ScheduleAnyway" }}
+          nodeTaintsPolicy: Honor
           labelSelector:
             matchLabels: {{ toJson $labels }}
         {{- end }}
@@ -56,11 +59,18 @@ spec:
             - --cluster=/etc/comove/cluster.toml
             - --host=$(POD).{{ $layout.name }}.{{ $.Release.Namespace }}.svc
             - --data=/data/node
+            - --machine=$(MACHINE)
+            # An upgrade heeds no disruption budget, and no name server's cache.
+            - --stop-patience={{ $values.stopPatience }}
           env:
             - name: POD
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.name
+            - name: MACHINE
+              valueFrom:
+                fieldRef:
+                  fieldPath: spec.nodeName
             {{- range $values.env }}
             - {{ toJson . }}
             {{- end }}

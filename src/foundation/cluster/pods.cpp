@@ -17,6 +17,8 @@ constexpr double kHeadroom = 1.5;
 /// A gateway's files need a page cache, and a judge gives a quarter of its memory to list views.
 constexpr unsigned kLeastGb = 1;
 constexpr unsigned kLeastGbOfGatewayOrJudge = 4;
+/// It shares a ConfigMap of 1 MiB with the cluster file.
+constexpr std::size_t kMaxNamesBytes = 900'000;
 
 /// Kubernetes adds to a set's name, and allows 63 characters in all.
 bool is_label(std::string_view name, std::size_t longest) {
@@ -44,6 +46,10 @@ std::vector<std::string> move_into_pods(Cluster& cluster, const std::string& ser
     throw Error("--kubernetes must be NAME.NAMESPACE, such as comove.markets, in lower case");
   }
   if (!cluster.sites.empty()) throw Error("a cluster with sites cannot be laid out in pods");
+  if (cluster.names_csv.size() > kMaxNamesBytes) {
+    throw Error("the file of names has {} bytes, and under Kubernetes the limit is {}",
+                cluster.names_csv.size(), kMaxNamesBytes);
+  }
 
   // Each node has a host of its own first, since that decides which judges take the whole market.
   for (NodeSpec& node : cluster.nodes) {

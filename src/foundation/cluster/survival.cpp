@@ -17,6 +17,12 @@ struct Team {
   const Electorate* electorate = nullptr;
   std::set<std::string> names;
   std::map<std::string, const NodeSpec*> up;
+  const MachineOfHost* machines = nullptr;
+
+  const std::string& machine_of(const NodeSpec& node) const {
+    const auto found = machines->find(node.address.host);
+    return found != machines->end() ? found->second : node.address.host;
+  }
 
   /// How many more may go. Negative if too few are left.
   std::ptrdiff_t spare() const {
@@ -52,7 +58,7 @@ std::string purpose_of(const Cluster& cluster, const NodeSpec& node) {
 
 void weigh_machines(const std::string& purpose, const Team& team, Survival& survival) {
   std::map<std::string, std::ptrdiff_t> on_host;
-  for (const auto& [name, node] : team.up) ++on_host[node->address.host];
+  for (const auto& [name, node] : team.up) ++on_host[team.machine_of(*node)];
   std::multimap<std::ptrdiff_t, std::string, std::greater<>> fullest_first;
   for (const auto& [host, nodes] : on_host) fullest_first.emplace(nodes, host);
   std::ptrdiff_t spare = team.spare();
@@ -72,9 +78,9 @@ void weigh_machines(const std::string& purpose, const Team& team, Survival& surv
 void weigh_links(const std::string& purpose, const Team& team, Survival& survival) {
   for (const auto& [name, one] : team.up) {
     for (const auto& [other_name, other] : team.up) {
-      const std::set<std::string> hosts{one->address.host, other->address.host};
+      const std::set<std::string> hosts{team.machine_of(*one), team.machine_of(*other)};
       if (team.does_without(
-              [&](const NodeSpec& node) { return hosts.contains(node.address.host); })) {
+              [&](const NodeSpec& node) { return hosts.contains(team.machine_of(node)); })) {
         continue;
       }
       survival.machines = std::min(survival.machines, hosts.size() - 1);
@@ -135,8 +141,13 @@ bool Electorate::can_elect(const std::vector<const NodeSpec*>& gateways, std::si
   return false;
 }
 
+bool stands_in_for(const Cluster& cluster, const NodeSpec& one, const NodeSpec& other) {
+  const std::string purpose = purpose_of(cluster, other);
+  return one.name != other.name && !purpose.empty() && purpose_of(cluster, one) == purpose;
+}
+
 Survival assess_survival(const Cluster& cluster, const std::function<bool(const NodeSpec&)>& is_up,
-                         const Electorate& electorate) {
+                         const Electorate& electorate, const MachineOfHost& machines) {
   Survival survival{.machines = cluster.nodes.size()};
   std::map<std::pair<RoleKind, std::string>, Team> teams;
   std::set<std::string> without_zone;
@@ -148,6 +159,7 @@ Survival assess_survival(const Cluster& cluster, const std::function<bool(const 
     if (node.zone.empty() && node.site.empty()) without_zone.insert(node.address.host);
     Team& team = teams[{node.role, purpose}];
     if (is_gateway) team.electorate = &electorate;
+    team.machines = &machines;
     team.names.insert(node.name);
     if (is_up(node)) team.up[node.name] = &node;
   }

@@ -37,9 +37,15 @@ struct Electorate {
   bool can_elect(const std::vector<const NodeSpec*>& gateways, std::size_t voters) const;
 };
 
+/// Has those hosts that are containers.
+using MachineOfHost = std::map<std::string, std::string>;
+
 /// Of the nodes for which `is_up` holds. A gateway's name may come twice, and counts once.
 Survival assess_survival(const Cluster& cluster, const std::function<bool(const NodeSpec&)>& is_up,
-                         const Electorate& electorate = {});
+                         const Electorate& electorate = {}, const MachineOfHost& machines = {});
+
+/// Whether `one` is another node that does what results need `other` for.
+bool stands_in_for(const Cluster& cluster, const NodeSpec& one, const NodeSpec& other);
 
 /// A few sentences, each on a line. Nothing if something is lacking.
 std::string to_text(const Survival& survival);

@@ -297,6 +297,7 @@ class Log final : public ReplicatedLog {
             .is_blocked = applier_.is_blocked(),
             .damaged_segments = count_damage(),
             .disk_error = member_.disk_error(),
+            .awaits_other_disks = member_.awaits_other_disks(),
             .archive_error = archiver_ ? archiver_->trouble() : "",
             .dispute = peers_.dispute()};
   }

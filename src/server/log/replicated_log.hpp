@@ -175,6 +175,8 @@ struct Status {
   std::size_t damaged_segments = 0;
   /// If not empty, why this replica, or a majority, cannot store entries. Fit for a user.
   std::string disk_error;
+  /// That is the error of most of the others, and this replica can store.
+  bool awaits_other_disks = false;
   /// If not empty, why its last turn at the archive failed. Fit for a user.
   std::string archive_error;
   /// If not empty, why this replica and another refuse each other's logs. Fit for a user.

@@ -153,13 +153,16 @@ Survival survival_of(const Cluster& cluster, const std::vector<NodeReport>& repo
   for (const NodeSpec& node : cluster.nodes) {
     if (gateways_must_be_ready || node.role != RoleKind::kGateway) down.insert(&node);
   }
+  MachineOfHost machines;
   for (const NodeReport& report : reports) {
+    const std::string& machine = report.status.machine();
+    if (!machine.empty()) machines[report.spec->address.host] = machine;
     const bool is_gateway = report.spec->role == RoleKind::kGateway;
     if (is_gateway ? report.status.ready() : report.answered) down.erase(report.spec);
   }
   const Logs logs = attendance_by_site(reports);
   const auto is_up = [&](const NodeSpec& node) { return !down.contains(&node); };
-  return assess_survival(cluster, is_up, electorate_of(logs));
+  return assess_survival(cluster, is_up, electorate_of(logs), machines);
 }
 
 }  // namespace

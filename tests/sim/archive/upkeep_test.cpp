@@ -399,6 +399,19 @@ TEST(Upkeep, AnUploadThatIsCutShortLeavesNothing) {
   EXPECT_THAT(it.damage_in(it.rig.store), IsEmpty());
 }
 
+TEST(Upkeep, AGatewayWithRoomIsReadyWhileMostAreFull) {
+  Archived it(1);
+  for (const char* name : kGateways) it.machine(name).sim_disk().faults.capacity_bytes = 1 << 20;
+  it.rig.world.run_for(1min);
+  EXPECT_FALSE(it.status("g3").follows_log());
+  it.machine("g3").kill();
+  it.machine("g3").sim_disk().faults = {};
+  it.machine("g3").reboot();
+  it.rig.world.run_for(20s);
+  EXPECT_EQ(it.status("g3").state(), "disk error");
+  EXPECT_TRUE(it.status("g3").follows_log());
+}
+
 TEST(Upkeep, ALosersUploadIsDeleted) {
   Archived it(1);
   it.start();

@@ -131,6 +131,9 @@ class Member {
 
   /// Why this replica, or a majority, cannot store entries or keep up. Otherwise empty.
   std::string disk_error() const;
+  bool awaits_other_disks() const {
+    return store_.trouble().empty() && !health_.majority_disk_error().empty();
+  }
 
  private:
   enum class Standing {
