@@ -1,6 +1,9 @@
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
+#include <cerrno>
 #include <cstdio>
+#include <cstring>
 #include <functional>
 #include <map>
 #include <memory>
@@ -59,6 +62,7 @@ class Watcher {
   explicit Watcher(const WatchFlags& flags) : flags_(flags) {
     if (!flags.position.empty()) position_.emplace(flags.position, cluster_.id);
     if (!flags.topic.url.empty()) writer_.emplace(flags.topic);
+    if (position_ && writer_) position_->keep_partitions(*writer_);
     if (flags.alerts || flags.fill || position_ || writer_) publishers_.emplace(cluster_);
     if (flags.alerts) {
       follow_alerts();
@@ -272,7 +276,13 @@ class Watcher {
   /// The position never passes what is safely out, so a kill leads to repeats and not to a gap.
   void settle() {
     if (writer_) writer_->flush();
-    if (position_ && position_->has_moved()) position_->save();
+    if (position_ && position_->has_moved()) {
+      // A pipe or a terminal has nothing to sync.
+      if (!writer_ && fdatasync(STDOUT_FILENO) != 0 && errno != EINVAL) {
+        throw Error("cannot write the output: {}", std::strerror(errno));
+      }
+      position_->save();
+    }
     timer_ = env_.after(kSettlePeriod, [this] { settle(); });
   }
 

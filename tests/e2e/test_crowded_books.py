@@ -4,13 +4,15 @@ import contextlib
 import itertools
 import subprocess
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from e2e.test_trades import held, put, trade
 from support import LocalCluster, wait_for
 from support.api import ask, get
+from support.bugs import exact_timing
 from support.small_market import start_feed
 
 
@@ -104,3 +106,29 @@ def test_batches_at_once_cannot_overfill_a_book(cluster):
         assert sorted(pool.map(send, range(6))) == [200, 200, 413, 413, 413, 413]
     assert len(held(cluster, "full")) == 50_000
     put(cluster, "full")
+
+
+def test_changes_of_single_books_wait_for_a_batch_that_they_keep_overtaking(cluster):
+    put(cluster, "first", "second")
+    body = {"books": dict.fromkeys(("first", "second"), {"A": 1}), "stream": "wide", "sequence": 1}
+
+    def patch(name, value):
+        return decided(cluster, "PATCH", f"/v1/books/{name}", {"positions": {"B": value}})[0]
+
+    def look():
+        return str(get(cluster, "/v1/views")["revision"])
+
+    for value in 1, 2:
+        seen = look()
+        assert patch("first", value) == 200
+        claimed_after = time.monotonic()
+        assert ask(cluster, "PATCH", "/v1/books", body, Seen_Revision=seen)[0] == 412
+    seen = look()
+    with ThreadPoolExecutor(1) as pool:
+        patching = pool.submit(patch, "second", 3)
+        wait([patching], timeout=0.3)
+        status = ask(cluster, "PATCH", "/v1/books", body, Seen_Revision=seen)[0]
+        with exact_timing():
+            assert time.monotonic() - claimed_after < 2.5, "the claim may have lapsed"
+        assert (status, patching.result()) == (200, 200)
+    assert held(cluster, "second") == {"OLD": 1, "A": 1, "B": 3}

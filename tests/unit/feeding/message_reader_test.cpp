@@ -74,6 +74,16 @@ TEST(MessageReader, PassesBinaryMessagesAndKeepsItsVenues) {
   }
 }
 
+TEST(MessageReader, KeepsItsVenuesPastABadMessageThatAnEarlierRunHasSkipped) {
+  const std::string bad = R"({"ts":1700000000,"symbol":"A","exchange":"N","bid":"1x","ask":2})";
+  MessageReader reader{"topic", {}};
+  reader.lead_in(0, message(0s, "A", "N", 100));
+  reader.lead_in(1, "{");
+  reader.lead_in(2, bad);
+  EXPECT_EQ(reader.read(3, message(1s, "A", "M", 90))[0].bid.nanos, 100'000'000'000);
+  EXPECT_THROW(reader.read(4, bad), Error);
+}
+
 TEST(MessageReader, TakesNoTradeForTheEndOfItsVenuesQuote) {
   MessageReader reader{"topic", {}};
   reader.read(0, message(0s, "A", "N", 100));
@@ -140,6 +150,17 @@ TEST(MessageReader, ReadsByTheShapeOfAnEarlierRunWhateverMessageComesFirst) {
       if (wanted == "stops" && found.empty() && restarted.skipped() != 0) continue;
       EXPECT_EQ(found, wanted) << first << " then " << next;
     }
+  }
+}
+
+TEST(MessageReader, LeavesAnEarlierShapeOnlyIfOtherConditionsChooseAnotherKind) {
+  ReadOptions options;
+  options.where = {"symbol=A"};
+  for (const std::string_view prices : {R"("bid":4,"ask":4)", R"("price":4,"mid":5)"}) {
+    MessageReader reader{"topic", options};
+    reader.go_on_from(JsonShape{.fields = {"ts", "symbol", "price"}});
+    EXPECT_EQ(outcome(reader, fmt::format(R"({{"ts":1700000000,"symbol":"A",{}}})", prices)),
+              "1700000000000000000 A 4000000000 4000000000;");
   }
 }
 

@@ -110,6 +110,7 @@ class JsonRows::Converter {
     return false;
   }
 
+  void skip_bad_rows(bool skips) { options_.skip_bad_rows = skips; }
   const std::optional<JsonColumns>& columns() const { return columns_; }
   const std::shared_ptr<RowLines>& lines() const { return lines_; }
 
@@ -136,7 +137,7 @@ class JsonRows::Converter {
 
   void find_body(std::string_view line) {
     std::optional<JsonBody> body;
-    if (earlier_ && options_.shape != Shape::kWide &&
+    if (is_bound() && options_.shape != Shape::kWide &&
         (options_.price_column + options_.bid_column + options_.ask_column).empty()) {
       body.emplace(earlier_->body);
     }
@@ -152,9 +153,21 @@ class JsonRows::Converter {
     }
   }
 
+  bool is_bound() const { return earlier_ && earlier_->where == options_.where; }
+
+  JsonColumns columns_for(Record record) const {
+    try {
+      JsonColumns columns{record, body_, options_, earlier_};
+      if (columns.lack() == Lack::kNothing || !earlier_ || is_bound()) return columns;
+    } catch (const LacksColumn&) {
+      if (is_bound()) throw;
+    }
+    return {record, body_, options_, std::nullopt};
+  }
+
   /// Heartbeats and answers to subscriptions may come before the first quote.
   bool find_columns(Record record) {
-    JsonColumns columns{record, body_, options_, earlier_};
+    JsonColumns columns = columns_for(record);
     if (columns.lack() == Lack::kNothing) {
       columns_.emplace(std::move(columns));
       return true;
@@ -232,6 +245,7 @@ void JsonRows::convert(std::string_view lines, std::string& rows) {
 }
 
 bool JsonRows::is_whole(std::string_view line) { return converter_->is_whole(line); }
+void JsonRows::skip_bad_rows(bool skips) { converter_->skip_bad_rows(skips); }
 bool JsonRows::has_columns() const { return converter_->columns().has_value(); }
 std::optional<JsonShape> JsonRows::shape() const {
   const std::optional<JsonColumns>& columns = converter_->columns();

@@ -1,11 +1,13 @@
 #include "risk/books/book.hpp"
 
 #include <algorithm>
+#include <optional>
 #include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
 #include "catalog/list_view.hpp"
+#include "catalog/share.hpp"
 #include "view/digest.hpp"
 
 namespace comove::risk {
@@ -37,9 +39,10 @@ std::string mention_of(std::string_view id) {
   return named.SerializeAsString();
 }
 
-/// What has changed since the head's attachment, once the trades and then `own` are made.
+/// What has changed since the head's attachment, once the trades and then `own` are made. `after`
+/// is the book then, or null if its positions are lost.
 wire::Positions changes_after(const BookHead& head, Trades trades, const wire::Positions& own,
-                              const Aliases& aliases, std::uint32_t format) {
+                              const Revision* after, const Aliases& aliases, std::uint32_t format) {
   Values values;
   const auto set = [&](std::string_view name, double value) {
     values.insert_or_assign(std::string{name}, value);
@@ -47,6 +50,16 @@ wire::Positions changes_after(const BookHead& head, Trades trades, const wire::P
   for_each_spelling(head.book.changes(), aliases, set);
   for (const Trade& trade : trades) for_each_spelling(*trade.positions, aliases, set);
   for_each_spelling(own, aliases, set);
+  if (after != nullptr) {
+    // An alias may be newer than a change of its symbol, which then has not ended it.
+    for (auto& [name, value] : values) {
+      if (value != 0 || aliases.symbol_of(name) == name) continue;
+      const auto held =
+          std::ranges::equal_range(after->positions, aliases.key_of(name), {}, &Position::key);
+      const auto own_spelling = std::ranges::find(held, name, &Position::symbol);
+      if (own_spelling != held.end()) value = own_spelling->value;
+    }
+  }
   if (format < wire::kFormat8) {
     // There a symbol itself ends its aliases.
     std::erase_if(values, [&](const auto& each) {
@@ -75,11 +88,14 @@ wire::Positions attach(std::string_view id, Values values, wire::Book& book,
   return base;
 }
 
-/// For a share that the book's next revision is to have.
-std::int64_t shared_after(const wire::Book& book, const std::string& share, Version shown) {
-  const auto at = static_cast<int>(std::ranges::find(book.shares(), share) - book.shares().begin());
-  if (at == book.shares_size()) return count(shown);
-  return at < book.shared_after_size() ? book.shared_after(at) : 0;
+/// For a share that the book's next revision is to have. `fresh` is the date of a new one.
+std::int64_t shared_after(const wire::Book& book, const std::string& share, std::int64_t fresh) {
+  std::optional<std::int64_t> date;
+  for (int at = 0; at < book.shares_size(); ++at) {
+    if (whom_of(book.shares(at)) != whom_of(share)) continue;
+    date = std::min(date.value_or(INT64_MAX), date_of_share(book, at));
+  }
+  return date.value_or(fresh);
 }
 
 /// Makes the change replace `former`, which is null for a new book, if that is still there.
@@ -158,6 +174,7 @@ std::uint64_t Aliases::key_of(std::string_view name) const { return symbol_key(s
 
 BookHead::BookHead(wire::CatalogEntry stored) : entry(std::move(stored)) {
   book.ParseFromString(entry.value());
+  settle_shares(entry, book);
   revision = revision_of(entry, book);
   sealed = sealed_of(entry, book);
   thing_ = {users::Thing::Kind::kBook, book.owner(), {book.shares().begin(), book.shares().end()}};
@@ -173,9 +190,8 @@ Version BookHead::counts_after(const users::Caller& who) const {
   std::int64_t shared = users::may(who, users::Action::kRead, only) ? 0 : INT64_MAX;
   for (int at = 0; at < book.shares_size(); ++at) {
     only.shares = {book.shares(at)};
-    if (users::may(who, users::Action::kRead, only)) {
-      shared = std::min(shared, at < book.shared_after_size() ? book.shared_after(at) : 0);
-    }
+    if (users::may(who, users::Action::kRead, only))
+      shared = std::min(shared, date_of_share(book, at));
   }
   return to_version(std::max(shared, book.earlier().empty() ? sealed : book.earlier(0).sealed()));
 }
@@ -193,7 +209,13 @@ Revision::Revision(HeadPtr of, const wire::Positions& base, const Aliases& alias
   stored.reserve(base.values_size());
   for_each_position(base, appender_to(stored, aliases));
   std::ranges::sort(stored, {}, kPlace);
-  for_each_spelling(head->book.changes(), aliases, appender_to(changes, aliases));
+  const wire::Positions& own = head->book.changes();
+  for_each_position(own, appender_to(changes, aliases));
+  set(stored, std::exchange(changes, {}));
+  // If the entry counts every spelling, its changes are older than today's aliases.
+  if (own.is_by_spelling() || own.values().empty() || positions.size() == head->book.size()) return;
+  positions.clear();
+  for_each_spelling(own, aliases, appender_to(changes, aliases));
   set(stored, std::move(changes));
 }
 
@@ -247,8 +269,9 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
   book.set_owner(thing.owner);
   book.set_made_at(count(shown));
   book.mutable_shares()->Add(thing.shares.begin(), thing.shares.end());
+  const std::int64_t fresh = format >= wire::kFormat8 ? kWithThisEntry : count(shown);
   for (const std::string& share : thing.shares) {
-    book.add_shared_after(former != nullptr ? shared_after(former->book, share, shown) : 0);
+    book.add_shared_after(former != nullptr ? shared_after(former->book, share, fresh) : 0);
   }
   succeed(former, trades, entry.key(), book, draft.change);
   book.clear_through();
@@ -262,7 +285,7 @@ Draft draft_revision(std::string_view id, const users::Thing& thing, const BookH
     if (format >= wire::kFormat8) spell_out(*own, kept->positions);
     const Trade trade{.positions = own};
     revision = std::make_shared<Revision>(nullptr, *kept, Trades{&trade, 1}, aliases);
-    changes = changes_after(*former, trades, *own, aliases, format);
+    changes = changes_after(*former, trades, *own, revision.get(), aliases, format);
   }
   if (kept != nullptr && fit_an_entry(changes)) {
     book.set_base(former->book.base());
@@ -288,7 +311,7 @@ wire::CatalogChange fold(const BookHead& head, Trades trades, const Revision* af
   entry.set_key(head.entry.key());
   wire::Book book = head.book;
   succeed(&head, trades, entry.key(), book, change);
-  *book.mutable_changes() = changes_after(head, trades, {}, aliases, format);
+  *book.mutable_changes() = changes_after(head, trades, {}, after, aliases, format);
   book.set_size(after != nullptr
                     ? after->positions.size()
                     : std::max<std::size_t>(book.size(), book.changes().values_size()));
