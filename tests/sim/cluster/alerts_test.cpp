@@ -218,10 +218,17 @@ TEST(Alerts, OfOneResultThatPassAChangeAreRecordedOnceThoughTheirHolderDies) {
   rule.set_when(wire::Rule::CROWD);
   rule.set_size(2);
   rule.set_book("alpha");
-  firm.write(risk::kRulePrefix + "small", &rule);
+  wire::CatalogChange both;
+  risk::add_write(both, risk::kRulePrefix + "small", &rule);
   // Each alert has these bytes, as it would the long names of a large group.
   rule.add_to(std::string(Catalog::kMaxChangeBytes / 8, 'x'));
-  firm.write(risk::kRulePrefix + "large", &rule);
+  // The first holder gets no further than the first piece.
+  firm.lose_changes([](const wire::CatalogEntry& entry) {
+    return entry.key() == risk::kRuleStatePrefix + "large" &&
+           risk::value_in<wire::RuleState>(&entry).begun_alerts() != 1;
+  });
+  risk::add_write(both, risk::kRulePrefix + "large", &rule);
+  firm.make(both);
   const auto begun = [&] {
     return risk::value_in<wire::RuleState>(firm.catalog().find(risk::kRuleStatePrefix + "large"))
         .begun();
@@ -230,6 +237,8 @@ TEST(Alerts, OfOneResultThatPassAChangeAreRecordedOnceThoughTheirHolderDies) {
   const std::int64_t version = begun();
   Machine& holder = firm.holder(risk::shard_of("alpha"));
   holder.kill();
+  firm.world.run_for(100ms);
+  firm.world.network().inspector = nullptr;
   firm.world.run_for(3s);
   holder.reboot();
   firm.world.run_for(3s);

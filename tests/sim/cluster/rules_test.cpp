@@ -217,7 +217,7 @@ TEST_F(Rules, OnEveryBookTellIfOnePublisherAloneLacksTheirViewsResults) {
   put_rule("all", bob({}), "", "list");
   EXPECT_THAT(faults("all"), IsEmpty());
   const std::string holder = firm_.holder(risk::shard_of("list")).host();
-  const std::string deaf = kHosts.at(holder == kHosts[0] ? 1 : 0);
+  const std::string& deaf = kHosts.at(holder == kHosts[0] ? 1 : 0);
   world_.network().inspector = [&](auto&, auto& to, wire::Message& message) {
     return to != deaf || message.lists().empty();
   };
