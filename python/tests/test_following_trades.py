@@ -34,6 +34,8 @@ def follow(cluster, lines):
     "Tech (EU)+,AAPL,-5\nTech (EU),AAPL,1\n",
     "Tech (EU),AAPL,1\nTech/EU,AAPL,-5\n",
     "Tech-EU,AAPL,1\nTech (EU),AAPL,-5\n",
+    "Tech (EU),KO,-5\nTech-EU,AAPL,1\nTech (EU),AAPL,-5\n",
+    "Tech-EU',KO,-5\n(Tech-EU),KO,-5\nTech-EU&,KO,-5\nTech-EU,AAPL,1\n",
 ])
 def test_a_label_that_may_mean_another_book_is_named_and_left_out(cluster, tmp_path, lines):
     put(cluster, "Tech-EU")
@@ -77,6 +79,12 @@ def test_a_bad_first_line_or_an_endless_one_stops_nothing_else(cluster):
     done = follow(cluster, f"a,,25000\na,KO,1\na,GE,{'0' * 200_000}2\na,JPM,3\n")
     assert "left out line 1" in done.stderr and "left out line 3" in done.stderr
     assert held(cluster, "a") == {"OLD": 1, "KO": 1, "JPM": 3}
+
+
+def test_other_headings_are_refused_after_an_empty_line_too(cluster):
+    put(cluster, "a")
+    assert "line 2: the columns" in follow(cluster, "\nbook,symbol,quantity\na,KO,100\n").stderr
+    assert held(cluster, "a") == {"OLD": 1}
 
 
 def test_python_names_each_bad_trade_and_sets_all_others(cluster):

@@ -62,19 +62,30 @@ struct Booked : Archived {
     }
   }
 
-  log::Status log_of(std::string_view name) {
-    return rig.gateways.at(std::string(name)).lock()->gateway.replica().status();
+  log::Status log_of(const char* name) {
+    return rig.gateways.at(name).lock()->gateway.replica().status();
   }
 
-  /// It then has the only copy of its oldest steps, and of the books at those.
-  bool keeps_most(std::string_view victim) {
-    return std::ranges::all_of(kGateways, [&](const char* name) {
-      return name == victim || log_of(name).first_marked > log_of(victim).first_marked;
-    });
+  /// Damage to its files may take what no other gateway has, in its log or beside it.
+  void excuse_sole_copies(std::string_view victim) {
+    for (const auto& [key, past] : books) {
+      for (const Put& each : past) {
+        const auto has_it = [&](const char* name) {
+          const auto first =
+              rig.gateways.at(name).lock()->gateway.replica().first_key(kCatalogStream);
+          return name != victim && (std::cmp_less_equal(first.value_or(INT64_MAX), each.revision) ||
+                                    std::ranges::count(carried_by(name), each.positions) != 0);
+        };
+        if (each.until != INT64_MAX && std::ranges::none_of(kGateways, has_it)) {
+          excused.insert(each.positions);
+        }
+      }
+    }
   }
 
   /// Runs until every gateway has deleted all that it has now.
   void outlast() {
+    ASSERT_TRUE(await_ready());
     const log::Index end = log_of("g1").applied;
     const auto has_deleted = [&](const char* name) { return log_of(name).first_marked > end; };
     for (int minute = 0; !std::ranges::all_of(kGateways, has_deleted); ++minute) {
@@ -89,7 +100,7 @@ struct Booked : Archived {
     std::vector<std::string> found;
     for (const auto& [key, past] : books) {
       for (const Put& each : past) {
-        if (each.until < first) continue;
+        if (each.until < first || excused.contains(each.positions)) continue;
         const bool is_present = each.until == INT64_MAX;
         const AttachmentPlace place{
             is_present ? catalog.copy().find(key)->attached_in() : each.revision, key};
@@ -133,6 +144,7 @@ struct Booked : Archived {
   }
 
   int puts = 0;
+  std::set<std::string> excused;
   std::map<std::string, std::vector<Put>> books;
 };
 
@@ -158,6 +170,22 @@ TEST_P(FullDisks, RecoverOnceALimitIsSetThoughTheOldestFileHasABook) {
 
 INSTANTIATE_TEST_SUITE_P(Formats, FullDisks,
                          testing::Combine(testing::Values(7U, 8U), testing::Bool()));
+
+TEST(Carrying, TakesLessRoomThanTheSegmentThatItFrees) {
+  Booked it(1);
+  wire::CatalogChange change;
+  change.add_writes()->set_key("book/wide");
+  for (int number = 0; number < 30'000; ++number) {
+    *change.mutable_writes(0)->mutable_attachment() += fmt::format("SYMBOL{}\n", number);
+  }
+  it.make(change);
+  it.limit(1);
+  it.outlast();
+  EXPECT_THAT(it.carried_by("g1"), ElementsAre(change.writes(0).attachment()));
+  for (const auto& [file, content] : it.machine("g1").sim_disk().durable_image()) {
+    EXPECT_LT(content.size(), change.ByteSizeLong() / 2) << file;
+  }
+}
 
 TEST(Carrying, NeedsNoEntryAndForgetsWhatIsDroppedOrSuperseded) {
   Booked it(1);
@@ -274,6 +302,14 @@ TEST_F(Carried, IsInTheFirstRestorePointOfAnArchive) {
   }
 }
 
+TEST_F(Carried, PastOutlastsTheStartOfAnArchiveAndEveryDisk) {
+  it.start();
+  it.rig.world.run_for(5 * kSegmentTime);
+  ASSERT_GT(it.log_of("g1").first_marked, log::kOrigin.index + 1);
+  for (const char* name : kGateways) it.refill(name);
+  EXPECT_THAT(it.unreadable(), IsEmpty());
+}
+
 TEST_F(Carried, SabotageThatSpoilsEveryCopyIsNoticedAndStopsNoGateway) {
   for (const char* name : kGateways) it.damage(name);
   EXPECT_THAT(it.unreadable(), ElementsAre("positions 2 of beta"));
@@ -319,7 +355,8 @@ TEST_P(CarryingAmidFaults, KeepsEveryBookForAsLongAsItsSteps) {
         it.refill(victim);
         break;
       case 1:
-        if (!it.keeps_most(victim)) it.damage(victim, false);
+        it.excuse_sole_copies(victim);
+        it.damage(victim, false);
         break;
       case 2:
         machine.lose_power();
