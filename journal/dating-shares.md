@@ -14,7 +14,7 @@ A book's placeholder is the largest number, which 0.8.0 would take for "never", 
 ## Shares that are stored already
 
 A book leads back to its earlier entries, so the true date can be found. The stored one is a lower bound, and the search from there is short.
-Rules keep the stored date. They look back at most the cluster's reach, so that matters only for a share from the last minutes of format 7.
+Rules on gains ask the same function.
 
 A view has no such chain. Its old dates cannot be told from exact ones by their values, so a list of exact dates has one more element than there are shares.
 0.8.0 cuts that off as it reads, and it moves with the dates when a restore holds them. A list without it gets the latest dates that it can have.

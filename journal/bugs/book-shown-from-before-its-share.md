@@ -6,7 +6,7 @@
 
 **Cause.** A share was dated by the newest result that the publisher had shown, which can be far behind the seals. And an empty range read the book without asking who for.
 
-**Fix.** From format 8 a new share is stored without a date, and takes that of its entry. `Books::readable_after` is the one answer to what a reader may see. It takes the stored date only as a lower bound, and steps through the book's earlier entries to the first that has the share, so shares that are stored already are right too. Gains, `?version=` and exposures ask it. A book's share that a restore held counts from its reinstating, since the owner may have traded meanwhile. See [the decision](../dating-shares.md).
+**Fix.** From format 8 a new share is stored without a date, and takes that of its entry. `Books::readable_after` is the one answer to what a reader may see. It takes the stored date only as a lower bound, and steps through the book's earlier entries to the first that has the share, so shares that are stored already are right too. Gains, rules on them, `?version=` and exposures ask it. A book's share that a restore held counts from its reinstating, since the owner may have traded meanwhile. See [the decision](../dating-shares.md).
 
 **Tests.** The first two in `tests/operations/test_shared_past.py`, `Restored.DatesABooksReinstatedShareAnew`, and `BookShares.ThatWereDatedTooEarlyCountFromTheirEntry`.
 

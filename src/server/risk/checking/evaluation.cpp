@@ -141,7 +141,7 @@ void Evaluation::ask_for_books(View& view, const Rules::OfView& rules, Version v
     if (id < view.next_rule) return;
     if (const HeadPtr head = sources_.books.head_of(rule.terms.book())) {
       sources_.books.fetch(head, version);
-      past_of(view, rule.terms, head, rule.maker, version);
+      past_of(view, rule.terms, head, head->counts_after(rule.maker), version);
     }
   }
 }

@@ -196,9 +196,12 @@ class Evaluation {
   bool is_narrowed(const Rule& rule) const;
   /// Has the checker start on the books of this rule and the next few.
   void start_books(const Subject& subject, Version version);
+  /// The rule may count the book's gains after this version. Empty while that is being read.
+  std::optional<Version> counted_after(const wire::Rule& terms, const Rights& rights,
+                                       Version version) const;
   /// What a rule on gains needs of its book before that version.
   FoundPast past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
-                    const users::Caller& reader, Version version) const;
+                    Version counts_after, Version version) const;
   /// Empty while its book is being read. Then the state is as it was.
   std::optional<Verdict> judge(const Subject& subject, const Rights& rights,
                                const LiveMarket::Arrival& arrival);

@@ -72,13 +72,20 @@ void Evaluation::start_books(const Subject& subject, Version version) {
   subject.view.checker.start(books);
 }
 
+std::optional<Version> Evaluation::counted_after(const wire::Rule& terms, const Rights& rights,
+                                                 Version version) const {
+  const Version after = rights.book->counts_after(rights.reader);
+  if (terms.when() != wire::Rule::PNL) return after;
+  return sources_.books.readable_after(rights.reader, rights.book,
+                                       std::max(after, version - terms.steps() * step_));
+}
+
 FoundPast Evaluation::past_of(const View& view, const wire::Rule& terms, const HeadPtr& head,
-                              const users::Caller& reader, Version version) const {
+                              Version counts_after, Version version) const {
   const HistoryPtr history =
       terms.when() == wire::Rule::PNL ? sources_.market.history_at(version) : nullptr;
   const auto since =
-      history ? view.checker.past_needed(terms, *history, step_, head->counts_after(reader))
-              : std::nullopt;
+      history ? view.checker.past_needed(terms, *history, step_, counts_after) : std::nullopt;
   return since ? find_past(sources_.books, head, *since, version) : FoundPast{};
 }
 
@@ -114,13 +121,13 @@ std::optional<Verdict> Evaluation::judge(const Subject& subject, const Rights& r
         !users::may(rights.reader, users::Action::kRead, revision->head->thing())) {
       return Verdict::not_checked(reasons::kNoSuchBook);
     }
-    found = past_of(view, terms, rights.book, rights.reader, version);
+    const std::optional<Version> after = counted_after(terms, rights, version);
+    if (!after) return std::nullopt;
+    found = past_of(view, terms, rights.book, *after, version);
     if (found.is_lost) return Verdict::not_checked(reasons::kBookUnreadable);
     if (found.is_coming) return std::nullopt;
     memory.book = revision;
-    book = {{revision, &revision->positions},
-            rights.book->counts_after(rights.reader),
-            found.past.get()};
+    book = {{revision, &revision->positions}, *after, found.past.get()};
   }
 
   if (view.checker.needs_start(terms)) start_books(subject, version);
