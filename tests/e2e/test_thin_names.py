@@ -31,8 +31,8 @@ def test_a_thin_or_still_stock_is_matched(tmp_path):
 
 
 def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(tmp_path):
-    quoted = prices(60, 2, 300)
-    quoted.iloc[20:, 0] = np.nan
+    quoted = prices(60, 3, 390)
+    quoted.iloc[20:, :3] = np.nan
     path = write_quotes(tmp_path / "quotes.csv", quoted)
     flags = ["--step", 60, "--trading-time"]
     views = ["--view", "unwinds,residual", "--view", "long,window=600"]
