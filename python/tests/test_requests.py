@@ -60,9 +60,10 @@ def test_a_follower_waits_for_a_held_token_but_not_for_a_revoked_one() -> None:
     with publisher(lambda _: answers.pop(0)) as cluster, \
             contextlib.closing(Publishers(cluster)) as publishers, \
             mock.patch("comove.publishers.PATIENCE_S", 0):
-        assert follower._get(publishers, "cluster", {}) == {"step": 1}
+        history = follower._History(publishers, "")
+        assert history.get("cluster") == {"step": 1}
         with pytest.raises(comove.Refused):
-            follower._get(publishers, "cluster", {})
+            history.get("cluster")
 
 
 def test_any_collection_repeats_its_flag() -> None:

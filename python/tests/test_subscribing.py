@@ -87,6 +87,7 @@ def test_a_view_that_only_the_log_knows_outlasts_a_restart_and_its_own_absence(l
     skips = [message for message in seen if isinstance(message, comove.Skipped)]
     absence = max(skips, key=lambda skip: skip.last - skip.first)
     assert absence.reason == "view not in force"
+    wait_for(lambda: live.latest("added"))  # The stream may be the other publisher's.
     status, body = live.get(f"/v1/results/{absence.last}?view=added")
     assert (status, json.loads(body)["cause"]) == (404, "view not in force")
 

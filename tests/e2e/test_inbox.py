@@ -76,7 +76,9 @@ def test_alerts_are_filtered_paged_and_grouped(cluster):
     (burst,) = listed(cluster, "grouped=true")
     assert burst.pop("together") == {
         "count": 12, "open": 12, "books": 12, "from": every[-1]["version"]}
+    worst = burst.pop("worst")
     assert burst == every[0]
+    assert worst["value"] == max(it["value"] for it in every) and worst["id"] in ids(every)
 
 
 def test_a_snooze_ends_by_itself_and_a_filter_marks_no_later_alert(cluster):

@@ -82,7 +82,10 @@ def browse(cluster):
              f"/v1/events?from={START - 200}&to={START + 200}", "/v1/range"]
     answers = [cluster.get(path) for path in paths]
     assert [status for status, _ in answers] == [200] * len(paths), answers
-    return result["digest"], result["groups"], [json.loads(body) for _, body in answers]
+    bodies = [json.loads(body) for _, body in answers]
+    # Its second part changes whenever all gateways have been down.
+    bodies[-1]["log"] = bodies[-1]["log"].partition("-")[0]
+    return result["digest"], result["groups"], bodies
 
 
 def test_history_outlives_its_quotes(tmp_path, market):
