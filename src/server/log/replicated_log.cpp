@@ -213,7 +213,7 @@ class Log final : public ReplicatedLog {
 
   void check_files() override {
     scrubber_.hurry();
-    if (!member_.has_rejoined()) founding_check_.start(blobs_);
+    if (!member_.has_rejoined()) founding_check_.start(blobs_, applier_.known());
   }
 
   wire::SeatReport report() const override {
@@ -361,6 +361,7 @@ class Log final : public ReplicatedLog {
     };
     return {
         .peers = peers,
+        .applied = [this] { return applier_.known(); },
         .is_current = [this] { return identity() != 0 && !catching_up_ && member_.leader(); },
         .end_of_hole = std::bind_front(&HistoryRepairer::end_of_lasting_hole, &history_repairer_),
         .propose = [this](const std::string& state) { listener_.on_archived(state); }};

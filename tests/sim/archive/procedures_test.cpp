@@ -215,6 +215,27 @@ TEST_F(Procedures, AFormerClustersFoldersAreALossThoughTheirTermIsHigher) {
   EXPECT_FALSE(restore_folder(copies.back(), false));
 }
 
+TEST_F(Procedures, SoIsTheFolderOfALeaderThatWasCutOffThoughItsLogIsLonger) {
+  const std::string leader = it.rig.leader();
+  it.rig.world.network().isolate(leader);
+  for (int changes = 0; changes < 100; ++changes) {
+    it.rig.gateways.at(leader).lock()->gateway.replica().append(wire::Record{}.SerializeAsString(),
+                                                                {});
+  }
+  it.rig.world.run_for(1s);
+  it.machine(leader).kill();
+  const Folders folder{it.machine(leader).sim_disk().durable_image()};
+  const log::Index before = newest().point.state().last();
+  run_for(90s);
+  ASSERT_GT(newest().point.state().last(), before + 8);
+  it.rig.world.network().heal();
+  sim::Disk into(random());
+  ASSERT_GT(write_from(folder, into).history.last, newest().point.state().last());
+  EXPECT_FALSE(restore_folder(folder, false));
+  start_on(folder);
+  EXPECT_THAT([&] { it.rig.found(); }, ThrowsMessage<Error>(HasSubstr("goes further")));
+}
+
 TEST_F(Procedures, AnAcceptedLossCanBeTakenBack) {
   const Content before = read_all(it.rig.store, newest());
   ASSERT_FALSE(restore_folder(copies[0], false));

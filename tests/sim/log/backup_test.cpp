@@ -360,10 +360,14 @@ TEST_F(SecondRestore, FromAFolderThatWasFilledPastTheLossReportsNone) {
 
 TEST_F(SecondRestore, FromSuchAFolderReportsDamageBeforeTheLoss) {
   EXPECT_TRUE(voids_with_hole(sealed.at(8)));
-  // The history file has the marked entries too, so one bit may cost nothing.
-  for (int bit = 8000; bit < 12'000; bit += 200) {
-    cluster->disk(1).flip_bit(files(1, "earlier-").at(6), bit);
+  // The history file has the marked entries too, so the bit is in one that names no stream.
+  const std::string name = files(1, "earlier-").at(6);
+  const std::string bytes = cluster->disk(1).durable_image().at(name);
+  std::size_t payload = bytes.find(">.", 1000);
+  while (bytes.substr(payload - 20, 20).find("even") != std::string::npos) {
+    payload = bytes.find(">.", payload + 1);
   }
+  cluster->disk(1).flip_bit(name, 8 * payload);
   EXPECT_TRUE(voids(1));
 }
 

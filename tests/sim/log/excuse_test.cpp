@@ -483,7 +483,8 @@ TEST_P(ExcusedSabotage, AnEntryIsLostIfTheHoldersSpeakForOneThatIsFree) {
   };
   cluster.load_period = 5ms;
   await([&] { return !cluster.violation().empty(); }, 3s);
-  EXPECT_THAT(cluster.violation(), testing::HasSubstr("disks"));
+  // Either checker may be the first to miss the entry.
+  EXPECT_THAT(cluster.violation(), testing::ContainsRegex("disks|applied a different history"));
 }
 
 TEST(Excusing, TakesOnlyOneReplicaThatKnowsOfZonesThoughThatIsLostAndTheRestRestart) {

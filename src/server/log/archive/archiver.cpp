@@ -117,7 +117,7 @@ void Archiver::begin() {
                              first, env_.entropy());
   upload->rank = config_.rank;
   upload->is_alone = store_.members().seats() == 1;
-  upload->history = {store_.members().lineage(), store_.eras()};
+  upload->history = {store_.members().lineage(), store_.eras(), handlers_.applied()};
   upload->checkpoint = store_.checkpoints().latest();
   upload->stamp = store_.clock().stamp();
   upload->earliest = store_.clock().earliest();

@@ -17,6 +17,8 @@ class Archiver {
   struct Handlers {
     /// What each other replica last said that it holds. Empty if one has not been heard.
     std::function<std::optional<std::vector<wire::LogHoldings>>()> peers;
+    /// As log::Applier::known().
+    std::function<log::KnownEntries()> applied;
     /// Whether this replica has caught up.
     std::function<bool()> is_current;
     /// As log::HistoryRepairer::end_of_lasting_hole().

@@ -24,11 +24,15 @@ std::string object_to(const Stores& stores, const wire::ArchiveState& state, con
 
 }  // namespace
 
-void FoundingCheck::start(const std::shared_ptr<Blobs>& blobs) {
+void FoundingCheck::start(const std::shared_ptr<Blobs>& blobs, log::KnownEntries applied) {
   if (objection() || std::exchange(is_busy_, true)) return;
   if (!lane_) lane_ = env_.make_lane("archive-check");
   const auto found = std::make_shared<std::string>();
-  const History history{store_.members().lineage(), store_.eras(), store_.end().index};
+  History history{store_.members().lineage(), store_.eras(), std::move(applied),
+                  store_.end().index};
+  for (Index index = store_.cache_base(); index <= store_.last().index; ++index) {
+    history.known.add(store_.position(index));
+  }
   const auto work = [found, blobs, history, state = *store_.archived()] {
     *found = object_to(blobs->stores(), state, history);
   };

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "log/archive/blobs.hpp"
+#include "log/storage/known_entries.hpp"
 #include "log/storage/store.hpp"
 
 namespace comove::archive {
@@ -16,7 +17,7 @@ class FoundingCheck {
   FoundingCheck(Env& env, const log::Store& store) : env_(env), store_(store) {}
 
   /// Looks at the archive's places, unless objection() has an answer.
-  void start(const std::shared_ptr<Blobs>& blobs);
+  void start(const std::shared_ptr<Blobs>& blobs, log::KnownEntries applied);
 
   /// As SeatReport::needs_restore. Nothing unless the places have just been looked at.
   std::optional<std::string> objection() const;

@@ -29,15 +29,20 @@ std::optional<wire::RestorePoint> find_further(const std::vector<wire::RestorePo
 }  // namespace
 
 History history_of(const Restorable& from) {
-  return {from.point.lineage(), log::eras_of(from.checkpoint), from.checkpoint.index()};
+  return {from.point.lineage(), log::eras_of(from.checkpoint), log::known_by(from.checkpoint),
+          from.checkpoint.index()};
 }
 
 bool has_all_of(const History& log, const wire::RestorePoint& point) {
   const Index last = point.state().last();
-  if (!is_or_succeeds(log.lineage, point.lineage()) || last > log.last) return false;
+  if (!is_or_succeeds(log.lineage, point.lineage()) || last > log.last.value_or(last)) return false;
   const wire::Era era = log::era_at(log.eras, last);
-  return era == 0 ? log.lineage.identity() == point.lineage().identity()
-                  : era == wire::era_of(point.term());
+  if (era == 0) return log.lineage.identity() == point.lineage().identity();
+  if (era != wire::era_of(point.term())) return false;
+  if (!log.last && era == log.eras.rbegin()->era()) return true;
+  const auto oldest = log.known.last_by_term.upper_bound(0);
+  const bool is_forgotten = oldest == log.known.last_by_term.end() || point.term() < oldest->first;
+  return is_forgotten || log.known.has({point.term(), last});
 }
 
 void claim(ObjectStore& store, const std::string& folder, const History& log) {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <limits>
 #include <optional>
 #include <string>
 
 #include "log/archive/restore_point.hpp"
 #include "log/storage/eras.hpp"
+#include "log/storage/known_entries.hpp"
 
 // A place never goes backwards. A log writes there only if it has every entry of the place's newest
 // restore point, or if an operator has accepted that loss. These functions block, and throw Error.
@@ -15,8 +15,10 @@ namespace comove::archive {
 struct History {
   wire::Lineage lineage;
   log::Eras eras;
-  /// A log that runs has all that its present era will get.
-  Index last = std::numeric_limits<Index>::max();
+  /// Within an era, a leader that was cut off may have other entries than were committed.
+  log::KnownEntries known;
+  /// None for a log that runs, which has all that its present era will get.
+  std::optional<Index> last;
 };
 
 History history_of(const Restorable& from);

@@ -73,8 +73,10 @@ class Copier {
 
   /// Goes on beyond the checkpoint, where the first lost entry ends the log.
   void copy_rest(const OnEntry& on_later) {
+    joined_.known = known_by(joined_.checkpoint);
     const auto take = [&](const Entry& entry) {
       add(entry);
+      joined_.known.add(last_);
       if (on_later) on_later(*entry);
     };
     for (Entry entry; (entry = entries_.take(last_.index + 1)) && !is_loss(*entry);) take(entry);
@@ -233,6 +235,7 @@ Joined start_after(wire::LogCheckpoint checkpoint, const wire::Lineage& parent,
                 .parent = wire::Roster{},
                 .last = {checkpoint.term(), checkpoint.index()},
                 .eras = eras_of(checkpoint),
+                .known = known_by(checkpoint),
                 .term = checkpoint.term()};
   *joined.parent->mutable_lineage() = parent;
   record_start(joined.retained, checkpoint.index(), {});

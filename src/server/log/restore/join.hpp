@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "log/storage/eras.hpp"
+#include "log/storage/known_entries.hpp"
 #include "log/storage/segment.hpp"
 #include "wire/roster.hpp"
 
@@ -27,6 +28,7 @@ struct Joined {
   /// Where the new log ends.
   Position last = kOrigin;
   Eras eras;
+  KnownEntries known;
   /// The highest that any folder has been in.
   Term term = kOrigin.term;
   /// The record of where it starts.

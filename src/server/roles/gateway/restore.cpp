@@ -52,7 +52,7 @@ Restored finish(const log::Folder& into, const log::Config& config, log::Joined 
 
   Saved saved(joined.checkpoint);
   const wire::Summary summary = summarize(joined.checkpoint);
-  Restored restored{.history = {roster.lineage(), joined.eras, joined.last.index},
+  Restored restored{.history = {roster.lineage(), joined.eras, joined.known, joined.last.index},
                     .lines = {summary.lines().begin(), summary.lines().end()},
                     .sealed = PriceTable(saved.ledger.book()).sealed()};
   if (const auto step = joined.last_keys.find(kStepStream); step != joined.last_keys.end()) {
@@ -72,7 +72,7 @@ Restored finish(const log::Folder& into, const log::Config& config, log::Joined 
 
 wire::Summary summarize(const wire::LogCheckpoint& checkpoint) {
   wire::Summary summary;
-  if (checkpoint.index() != 0) summarize_sites(Ledger(checkpoint.state()), true, summary);
+  if (checkpoint.index() != 0) summarize_sites(Ledger(checkpoint.state()), false, true, summary);
   return summary;
 }
 
