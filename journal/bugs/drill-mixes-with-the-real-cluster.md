@@ -6,6 +6,6 @@
 
 **Cause.** A drill keeps the cluster's id and tokens, and looks like its log's successor.
 
-**Fix.** A site says in its greeting that it is a drill, in a way that older gateways refuse too. Commands for a drill leave real sites alone. Callers follow a drill only if their file lists mostly its gateways, which clients of 0.8.0 do not check. An id of its own would be simpler, but `restore` cannot know that the file which it would rewrite is not the real one. `feed`, `retire` and `split` still go to whichever site the drill's file lists.
+**Fix.** A site says in its greeting that it is a drill, in a way that older gateways refuse too. Commands for a drill leave real sites alone. Callers follow a drill only if their file lists none but its gateways, which clients of 0.8.0 do not check. We first asked only for most, and let forwarded ports pass. A second model got round that with a machine's other name, and with two retired machines. So a drill can no longer be reached through forwarded ports. One that has every address of a producer's file still cannot be told from the real log. An id of its own would be simpler, but `restore` cannot know that the file which it would rewrite is not the real one. The second model also found that `split` and `retire` reached real sites, and that asking each site whether it was a drill left out one that had been added to the drill. A site is now the drill's once it has linked to it. A trial feed still goes to whichever site the drill's file lists, so that file need no longer list the real ones.
 
 **Test.** `tests/operations/test_archive_slips.py`.

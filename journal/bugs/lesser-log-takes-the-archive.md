@@ -6,6 +6,6 @@
 
 **Cause.** A gateway asked only whether its log descended from the owner. `restore` compared terms of two logs.
 
-**Fix.** One check of eras where a place is claimed, and the hidden point is kept. [A place never goes backwards](../a-place-never-goes-backwards.md) has the options and the cost.
+**Fix.** One check of eras where a place is claimed, and the hidden point is kept. [A place never goes backwards](../a-place-never-goes-backwards.md) has the options and the cost. A restore no longer writes an owner into a place that it found empty, which made that pass for a whole copy.
 
 **Test.** `tests/sim/archive/procedures_test.cpp` and `tests/operations/test_archive_slips.py`.

@@ -122,6 +122,7 @@ class Mover {
       if (is_empty) to_.push_back(stores[i]);
       if (!is_empty) kept_[urls[i]] = stores[i];
     }
+    if (kept_.empty() && present.has_root()) warn_of_displaced(present);
     if (urls.size() > 1 &&
         (urls[0].starts_with(urls[1] + '/') || urls[1].starts_with(urls[0] + '/'))) {
       throw Error("one of {} and {} is within the other, so they would be one copy", urls[0],
@@ -160,6 +161,15 @@ class Mover {
   }
 
  private:
+  void warn_of_displaced(const wire::ArchiveState& present) const try {
+    const auto place = archive::without_lagging(from_.stores(), present).front();
+    if (archive::count_displaced(*place, present.plan().folder()) == 0) return;
+    spdlog::warn("what a take-over has hidden is not moved: keep {} for `restore --displaced`",
+                 name_places(present.plan()));
+  } catch (const Error& failure) {
+    spdlog::warn("the old place may have states that a take-over has hidden: {}", failure.what());
+  }
+
   archive::Blobs from_;
   archive::Stores to_;
   /// The others, by their URLs. They need nothing unless they lag.

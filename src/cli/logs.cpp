@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "cli/cluster_survey.hpp"
 #include "client/blocking.hpp"
 #include "client/seat_survey.hpp"
 
@@ -53,13 +54,29 @@ std::vector<Cluster> live_logs(const Cluster& cluster, const wire::Summary& main
 std::vector<Cluster> live_logs(SystemEnv& env, const Cluster& cluster) {
   Archive main(env, cluster, "sites");
   std::vector<Cluster> logs = live_logs(cluster, read_summary(env, main));
-  if (logs.size() == 1 || !read_lineage(env, cluster).restore().is_drill()) return logs;
-  std::erase_if(logs, [&](const Cluster& log) {
-    if (read_lineage(env, log).restore().is_drill()) return false;
-    spdlog::warn("{} is left alone: the main log is a drill, and it is not", name_log(log.site));
-    return true;
-  });
+  const std::set<std::string> real = sites_beside_drill(cluster);
+  std::erase_if(logs, [&](const Cluster& log) { return real.contains(log.site); });
   return logs;
+}
+
+std::set<std::string> sites_beside_drill(Cluster cluster) {
+  std::set<std::string> real;
+  if (cluster.sites.empty()) return real;
+  std::erase_if(cluster.nodes, [](const NodeSpec& node) {
+    return node.role != RoleKind::kGateway || !node.site.empty();
+  });
+  std::set<std::string> linked;
+  bool is_drill = false;
+  for (const NodeReport& report : survey_cluster(cluster)) {
+    is_drill = is_drill || report.status.roster().lineage().restore().is_drill();
+    linked.insert(report.status.sites().begin(), report.status.sites().end());
+  }
+  for (const Site& site : cluster.sites) {
+    if (!is_drill || linked.contains(site.name)) continue;
+    spdlog::warn("site {} is left alone: the main log is a drill, and has not heard it", site.name);
+    real.insert(site.name);
+  }
+  return real;
 }
 
 wire::Lineage read_lineage(SystemEnv& env, const Cluster& log) {

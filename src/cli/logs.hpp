@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,9 +27,12 @@ std::string describe_unlisted(const Cluster& cluster, const std::vector<NodeRepo
 /// As logs_of(), without the sites that the `main` log calls gone. Throws Error if the file lacks
 /// any other that it knows.
 std::vector<Cluster> live_logs(const Cluster& cluster, const wire::Summary& main);
-/// The same, by what the main log says now. If that is a drill, so is each site that is given.
-/// Blocks, and needs the node token.
+/// The same, by what the main log says now, and without the sites_beside_drill(). Blocks.
 std::vector<Cluster> live_logs(SystemEnv& env, const Cluster& cluster);
+
+/// If the main log is a drill: those of the file's sites that have not linked to it, and so are the
+/// real cluster's. It warns of each. Blocks.
+std::set<std::string> sites_beside_drill(Cluster cluster);
 
 /// Which log the gateways keep. Blocks, throws Error, and needs the node token.
 wire::Lineage read_lineage(SystemEnv& env, const Cluster& log);

@@ -353,16 +353,15 @@ void fence(const Job& job) {
   const std::string log = name_log(job.cluster.site);
   for (const auto& [url, found, is_taken] : job.claims) {
     if (!is_taken) continue;
-    const auto store = objects::open_store_for_command(url, plan.region());
-    try {
-      const auto kept =
-          archive::take_over(*store, plan.folder(), job.restored.history, found.further);
-      if (kept) fmt::print("{}: `--displaced {}` restores what {} had.\n", log, *kept, url);
-    } catch (const Error& failure) {
-      if (found.why_unread.empty() || job.point) throw;
-      fmt::print("{}: {} is taken over once it is back, unless it goes further: {}.\n", log, url,
-                 failure.what());
+    // An owner would make an empty place pass for a whole copy.
+    if (!found.why_unread.empty() && !job.point) {
+      fmt::print("{}: {} is taken over once it is back, unless it goes further.\n", log, url);
+      continue;
     }
+    const auto store = objects::open_store_for_command(url, plan.region());
+    const auto kept =
+        archive::take_over(*store, plan.folder(), job.restored.history, found.further);
+    if (kept) fmt::print("{}: `--displaced {}` restores what {} had.\n", log, *kept, url);
   }
   if (job.point && !archive::is_at_home(job.point->point, plan.url())) {
     fmt::print(

@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/logs.hpp"
 #include "client/feed.hpp"
 #include "cluster/cluster_file.hpp"
 #include "cluster/site.hpp"
@@ -68,6 +69,7 @@ UnixNanos end_line_anywhere(const Cluster& cluster, const std::string& name,
   const std::string listed = site_of(cluster.sites, name);
   std::vector<std::string> logs{""};
   for (const Site& site : cluster.sites) logs.push_back(site.name);
+  for (const std::string& real : sites_beside_drill(cluster)) std::erase(logs, real);
   std::ranges::stable_partition(logs, [&](const std::string& log) { return log == listed; });
   std::vector<std::string> reasons;
   for (const std::string& log : logs) {

@@ -6,6 +6,7 @@
 
 #include "base/error.hpp"
 #include "cli/commands.hpp"
+#include "cli/logs.hpp"
 #include "cli/read_flags.hpp"
 #include "cli/version_flag.hpp"
 #include "client/split_sender.hpp"
@@ -60,7 +61,9 @@ void run(const Options& options) {
   split.set_stated_ns(state(cluster, split));
   fmt::print("The log has {}.\n", to_string(split));
   // A site keeps its quotes when the main log is restored, so it must keep their splits too.
+  const std::set<std::string> real = sites_beside_drill(cluster);
   for (const Site& site : cluster.sites) {
+    if (real.contains(site.name)) continue;
     try {
       require_taken(announce_splits(cluster.at_site(site.name), {split}, kSitePatience).front());
     } catch (const Error& error) {

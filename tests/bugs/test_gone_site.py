@@ -32,6 +32,6 @@ def test_a_site_that_was_called_gone_shares_no_row_with_the_main_log(tmp_path):
             comove(*feed, to_main, check=False)
             cluster.run("retire", "site.east")  # Or the site would serve no export.
         cluster.run("status", "--wait", 60, "--expect", "up")
-        prices = stored_prices(cluster, check=False)  # It exits with 1 if a line is in both.
+        prices = stored_prices(cluster, may_fail_for="may have quotes twice: line nyse")
     with promised():
         assert prices == list(range(1, 6))

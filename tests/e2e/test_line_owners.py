@@ -29,8 +29,10 @@ def add_site(cluster):
     return before
 
 
-def stored_prices(cluster, check=True):
-    rows = cluster.run("export", "quotes", check=check).stdout.splitlines()[1:]
+def stored_prices(cluster, may_fail_for=None):
+    done = cluster.run("export", "quotes", check=may_fail_for is None)
+    assert done.returncode == 0 or may_fail_for in done.stderr, done.stderr
+    rows = done.stdout.splitlines()[1:]
     return sorted(int(row.split(",")[2]) for row in rows if ",A," in row)
 
 

@@ -200,16 +200,44 @@ def test_a_drill_of_the_main_log_leaves_the_real_sites_archive_alone(tmp_path):
         done = comove("archive", "set", "--to", place(tmp_path, "own"), "--cluster", file)
         assert "site east is left alone" in done.stderr
         assert str(tmp_path / "own") not in cluster.run("archive", "show").stdout
+        comove("split", "EAST", "2:1", "--at", int(time.time()) + 60, "--cluster", file)
+        assert "2:1" not in cluster.run("export", "quotes").stdout
+        assert "left alone" in comove("retire", "east", "--cluster", file, check=False).stderr
 
 
-def test_a_drill_at_a_dead_gateways_address_gets_no_real_quote(tmp_path):
+def test_a_site_that_is_added_to_a_drill_is_archived_with_it(tmp_path):
+    archive = place(tmp_path, "archive")
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        cluster.restore("--drill")
+        with added_site(cluster):
+            send(cluster, "EAST", "--line", "east")
+            assert "site east" in cluster.run("archive", "set", "--to", archive).stdout
+
+
+def test_a_restore_does_not_make_a_lost_place_pass_for_whole(tmp_path):
+    first, second = place(tmp_path, "first"), place(tmp_path, "second")
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        cluster.run("archive", "set", "--to", first, "--to", second, "--every", 1)
+        await_upload(cluster, tmp_path)
+        await_upload(cluster, tmp_path)
+        send(cluster, "LATER")
+        await_upload(cluster, tmp_path)  # The checkpoint now knows of a restore point.
+        cluster.stop_nodes("gateway-1")
+        shutil.rmtree(second / "main")
+        cluster.restore("--accept-loss")
+        wait_for(lambda: f"{second} has missed" in cluster.run("archive", "show").stdout)
+
+
+@pytest.mark.parametrize("host, shift", [("127.0.0.1", 1), ("localhost", 2)])
+def test_a_drill_at_a_dead_gateways_address_gets_no_real_quote(tmp_path, host, shift):
     with NodeCluster(tmp_path / "cluster", SETTINGS) as cluster:
         send(cluster, "REAL")
         cluster.stop_nodes(*cluster.names())
         file = tmp_path / "drill.toml"
         text = re.sub(r"metrics_port = \d+\n", "", cluster.file.read_text())
         first = cluster.port + 2
-        file.write_text(text.replace(f"port = {first}\n", f"port = {first + 2}\n"))
+        text = text.replace("127.0.0.1", host)
+        file.write_text(text.replace(f"port = {first}\n", f"port = {first + shift}\n"))
         comove("restore", "--from", *move_away(cluster), "--drill", "--data", cluster.folder,
                "--cluster", file)
         cluster.start_nodes(*cluster.names("gateway"), file=file)

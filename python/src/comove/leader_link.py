@@ -115,14 +115,14 @@ class LeaderLink:
                 "if it is the one, restart this program with its cluster file"
             )
 
-    def _refuse_drill(self, gateway: Address, news: Keepalive) -> None:
-        """A drill is meant only by a file that lists mostly its gateways."""
-        roster = news.roster if news.HasField("roster") else news.log.roster
-        seats = {Address(seat.host, seat.port) for seat in roster.seats}
-        listed = self._cluster.gateways
-        is_meant = gateway not in seats or 2 * len(seats.intersection(listed)) > len(listed)
-        if roster.lineage.restore.is_drill and not is_meant:
-            raise ConnectionError("it is a drill's, and this program's cluster file is not")
+    async def _receive(self, gateway: Address, link: Link) -> Message:
+        """A drill is meant only by a file that lists none but its gateways."""
+        message = await link.receive()
+        for roster in message.keepalive.roster, message.keepalive.log.roster:
+            seats = {Address(seat.host, seat.port) for seat in roster.seats}
+            if roster.lineage.restore.is_drill and not seats.issuperset(self._cluster.gateways):
+                raise ConnectionError("it is a drill's, and this program's cluster file is not")
+        return _as_told_at(gateway, message)
 
     def _is_stray(self, log: LogTag) -> bool:
         """A single gateway is followed only if it was restored from the very log that is known."""
@@ -191,8 +191,7 @@ class LeaderLink:
             with contextlib.closing(await Link.dial(address, self._tls)) as link:
                 self._greet(address, link)
                 for _ in range(SCOUT_MESSAGES):
-                    news = _as_told_at(address, await link.receive()).keepalive
-                    self._refuse_drill(address, news)
+                    news = (await self._receive(address, link)).keepalive
                     self._enter_era(news.log)
                     self._follow(news.roster)
 
@@ -238,8 +237,7 @@ class LeaderLink:
     async def _converse(self, gateway: Address, link: Link) -> None:
         """Ends only by an exception."""
         self._greet(gateway, link)
-        while not (message := _as_told_at(gateway, await link.receive())).HasField("refusal"):
-            self._refuse_drill(gateway, message.keepalive)
+        while not (message := await self._receive(gateway, link)).HasField("refusal"):
             if message.keepalive.HasField("log"):
                 self._check(message.keepalive.log)
                 self._notice_fall(gateway, message.keepalive.log.era)

@@ -62,8 +62,9 @@ Handle reply_now(wire::Page& page, const Reply& reply) {
   return nullptr;
 }
 
-Handle summary(const wire::Query& query, const log::Status& status, const Ledger& ledger,
+Handle summary(const wire::Query& query, const log::ReplicatedLog& log, const Ledger& ledger,
                const Reply& reply) {
+  const log::Status status = log.status();
   wire::Page page;
   wire::Summary& summary = *page.mutable_summary();
   *summary.mutable_head() = ledger.head();
@@ -87,7 +88,7 @@ Handle summary(const wire::Query& query, const log::Status& status, const Ledger
     }
     ledger.book().splits().save(*summary.mutable_splits());
   }
-  summarize_sites(ledger, query.all_lines(), summary);
+  summarize_sites(ledger, log.roster().lineage().restore().is_drill(), query.all_lines(), summary);
   summary.set_first_position(status.first);
   summary.set_last_position(status.applied);
   return reply_now(page, reply);
@@ -500,7 +501,7 @@ Handle read(const wire::Query& query, log::ReplicatedLog& log, const Ledger& led
     case wire::Query::CATALOG_CHANGES:
       return catalog_changes(query, log, ledger, reply);
     default:
-      return summary(query, log.status(), ledger, reply);
+      return summary(query, log, ledger, reply);
   }
 }
 
