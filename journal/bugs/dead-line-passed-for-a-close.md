@@ -8,10 +8,10 @@
 on, so nobody asked whether that close was usual.
 
 **Fix.** A closed stretch of over five steps in which some price has moved interrupts every rule with `market closed`. Rules on money, shares and
-sensitivities are still checked in it. The log decides whether that close is usual, as for a silence, but the earlier days' next opening is the next
-version with moves, since steps go on all night.
+sensitivities are still checked in it. The log tells whether the market usually trades at that time. [A tester's finds](first-verdicts-hid-outages.md)
+changed the details.
 
 **Tests.** `test_a_market_in_which_only_a_future_goes_on_is_told_unless_it_usually_closes` in `tests/e2e/test_silent_rules.py`.
 
-**Cost.** A market with a few instruments that trade all night has its first close told, as any other has. Judging a close takes up to 112 small reads
-of the log.
+**Cost.** A market with a few instruments that trade all night has its first close told, as any other has. While it is closed, the sender reads seven
+steps of up to six earlier days every half minute.

@@ -10,9 +10,9 @@ measure, and that was taken for a pass. A publisher that was still reading the e
 
 **Fix.** The window stands in if the deviation is 0, or if unknown names have over a tenth of the others' gross. A long step counts as open if
 anything moved. A publisher waits 2 s for the earlier days, adds them to the histories that it has, and takes no shard from a live holder before then.
-With nothing to go by, the verdict is `warming up` or `no deviation`, which `replay` prints too.
+With nothing to go by, the verdict is `warming up`, `too few steps` or `no deviation`, which `replay` prints too.
 
-**Tests.** The first three tests and the last of `tests/e2e/test_silent_rules.py`.
+**Tests.** The tests of replays, and that of a publisher that has just started, in `tests/e2e/test_silent_rules.py`.
 
 **Cost.** One pass over a book's positions after each trade, beside the one that finds the difference.
 

@@ -7,11 +7,10 @@ got a breach's end again under a new id.
 
 **Cause.** An outage ended once no recorded state was interrupted, although some shards had yet to meet it. A restored state still had the breach.
 
-**Fix.** An outage ends only when the leases of all the owner's shards have passed it. No end is sent that fell due before a restore.
+**Fix.** An outage ends only when the leases of all the owner's shards have passed it. The end after a restore is not fixed.
 
-**Tests.** `ASkip.IsNotOverUntilEveryShardHasPassedIt` and `Rules.DoNotEndAgainWhatALostLogMayHaveEnded`.
+**Tests.** `ASkip.IsNotOverUntilEveryShardHasPassedIt`. `tests/bugs/test_end_after_a_restore.py` shows the rest.
 
-**Cost.** If the lost log had not sent such an end, a webhook hears only of the restore. The inbox and Alertmanager go by the state, and see that it
-is over.
-
-**An option that lost.** An id that follows from what is told: ids must rise, since readers go on from the last one.
+**Why the end is still told again.** A restored log cannot know whether the lost one sent it. We first left out the ends that fell due before the
+restore, and a tester then showed one that was never sent at all, which is worse. That was undone. An id that follows from the breach would cure both,
+but ids must rise, since readers go on from the last one.

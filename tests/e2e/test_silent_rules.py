@@ -1,5 +1,6 @@
 """A rule is checked, or its owner is told: with new names, at long steps, in a closed market."""
 
+import contextlib
 import json
 import os
 import signal
@@ -11,9 +12,11 @@ import pytest
 
 from support import LocalCluster, comove, json_lines, wait_for
 from support.api import ask, get
+from support.cluster import frozen
 from support.made_market import START, link, names_of, noise, prices_of, write_quotes
 
 DAY = 86_400
+JUMP = {"when": "move", "above": 100}
 LOSING = {"when": "pnl", "deviations": 8, "steps": 1}
 
 
@@ -24,6 +27,22 @@ def replay(folder, prices, book, *flags):
     quotes = write_quotes(folder / "quotes.csv", prices)
     return comove("replay", quotes, "--window", 60, "--min-moves", 5, "--json", "--books", books,
                   "--rule", json.dumps(LOSING), *flags)
+
+
+def told(cluster):
+    return [it.get("reason", it["kind"]) for it in get(cluster, "/v1/alerts")["alerts"]]
+
+
+@contextlib.contextmanager
+def watching(folder, prices, *flags):
+    """A rule on money, in a market that is live from the prices' 60th row."""
+    quotes = write_quotes(folder / "quotes.csv", prices)
+    with LocalCluster(folder / "cluster", "--searchers", 1, "--min-moves", 5, *flags) as cluster:
+        feed = cluster.spawn("feed", quotes, "--live-from", START + 60)
+        wait_for(lambda: (result := cluster.latest()) and not result["late"])
+        assert ask(cluster, "PUT", "/v1/books/stocks", {"positions": {"S001": 1}})[0] == 201
+        assert ask(cluster, "PUT", "/v1/rules/losing", {"when": "pnl", "above": 1e6})[0] == 201
+        yield cluster, feed
 
 
 def three_days(returns, step=60):
@@ -70,7 +89,7 @@ def test_a_market_in_which_only_a_future_goes_on_is_told_unless_it_usually_close
     """The stocks stop after 15 live seconds. On the earlier days they did so too, or went on."""
     opens = int(time.time()) - 100
     days = []
-    for ago in 2, 1, 0:
+    for ago in 7, 2, 1, 0:  # A weekend goes by other weekends.
         prices = prices_of(noise(400, 40, seed=ago))
         if is_usual or ago == 0:
             prices.iloc[115:, 1:] = np.nan
@@ -91,18 +110,74 @@ def test_a_market_in_which_only_a_future_goes_on_is_told_unless_it_usually_close
             it["alerts"] or "closed_until" in it) and it)
         if is_usual:
             assert page["alerts"] == []
-            assert page["closed_until"] - time.time() == pytest.approx(DAY, abs=600)
+            assert (page["closed_until"] - opens) % DAY < 300 < page["closed_until"] - time.time()
             wait_for(lambda: cluster.run("status", check=False).returncode == 0)
+            with frozen(cluster.nodes("judge")):
+                wait_for(lambda: told(cluster))
+            wait_for(lambda: told(cluster)[-1] == "resumed")
+            wait_for(lambda: "closed_until" in get(cluster, "/v1/inbox"))
+            wait_for(lambda: cluster.run("status", check=False).returncode == 0)
+            assert "market closed" not in told(cluster)
         else:
             assert [it["reason"] for it in page["alerts"]] == ["market closed"]
             wait_for(lambda: "2 (market closed)" in cluster.run("status", check=False).stdout)
 
 
+def test_a_usual_pre_market_after_a_quiet_night_is_excused(tmp_path):
+    """A future trades alone for five minutes before the stocks do."""
+    days = [prices_of(noise(400, 40, seed=day)).set_axis(START + day * DAY + np.arange(400))
+            for day in range(9)]
+    for prices in days:
+        prices.iloc[:300, 1:] = np.nan
+    quotes = write_quotes(tmp_path / "days.csv", pd.concat(days))
+    flags = "--searchers", 1, "--window", 60, "--min-moves", 5, "--trading-time"
+    with LocalCluster(tmp_path / "cluster", *flags) as cluster:
+        wait_for(lambda: ask(cluster, "PUT", "/v1/rules/jump", JUMP)[0] == 201)
+        cluster.spawn("feed", quotes, "--live-from", START + 8 * DAY)
+        wait_for(lambda: get(cluster, "/v1/rules/jump").get("fault") == "market closed")
+        wait_for(lambda: "closed_until" in get(cluster, "/v1/inbox"))
+        wait_for(lambda: cluster.run("status", check=False).returncode == 0)
+        assert "market closed" not in told(cluster)
+
+
+def test_a_market_in_which_only_still_prices_go_on_is_told(tmp_path):
+    returns = noise(400, 40)
+    returns[62:] = 0
+    with watching(tmp_path, prices_of(returns), "--window", 60) as (cluster, _):
+        assert wait_for(lambda: told(cluster), 150) == ["market closed"]
+
+
+def test_a_thin_line_that_opens_the_market_every_few_steps_is_told_too(tmp_path):
+    prices = prices_of(noise(400, 200))
+    for row in range(64, 400):
+        ticking = np.arange(200) // 6 == row % 4
+        prices.iloc[row, ~ticking] = np.nan
+    with watching(tmp_path, prices, "--window", 60, "--trading-time") as (cluster, _):
+        assert wait_for(lambda: told(cluster)) == ["market closed"]
+
+
+def test_a_rule_resumes_after_a_close_though_prices_come_every_other_second(tmp_path):
+    prices = prices_of(noise(400, 40))
+    prices.iloc[1::2] = np.nan
+    prices.iloc[68:88, 1:] = np.nan
+    with watching(tmp_path, prices, "--window", 60, "--trading-time") as (cluster, _):
+        wait_for(lambda: told(cluster) == ["market closed", "resumed"])
+
+
+def test_a_rule_with_too_few_steps_hides_no_outage_of_the_others(tmp_path):
+    with watching(tmp_path, prices_of(noise(400, 40)), "--window", 300) as (cluster, feed):
+        assert ask(cluster, "PUT", "/v1/rules/slow", LOSING | {"steps": 280})[0] == 201
+        wait_for(lambda: told(cluster))
+        feed.kill()
+        wait_for(lambda: told(cluster) == ["too few steps", "stale"])
+
+
 def test_a_publisher_that_has_just_started_does_not_go_by_the_window(tmp_path):
     opens = int(time.time()) - 100
-    returns = [noise(600, 12, seed=ago) for ago in (2, 1, 0)]
+    # Ten steps of every ten minutes are remembered, and a deviation needs twenty.
+    returns = [noise(1300, 12, seed=ago) for ago in (2, 1, 0)]
     returns[-1][100::7, 0] -= 200
-    days = [prices_of(own).set_axis(opens - (2 - day) * DAY + np.arange(600))
+    days = [prices_of(own).set_axis(opens - (2 - day) * DAY + np.arange(1300))
             for day, own in enumerate(returns)]
     quotes = write_quotes(tmp_path / "days.csv", pd.concat(days))
     flags = "--searchers", 1, "--window", 60, "--min-moves", 5

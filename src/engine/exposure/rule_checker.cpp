@@ -123,6 +123,12 @@ std::optional<Version> RuleChecker::past_needed(const wire::Rule& rule,
   return known != gains_.end() ? known->second.past_needed(history, need) : need.after;
 }
 
+bool RuleChecker::has_too_few_steps(const wire::Rule& rule) const {
+  const Version after = version_ - rule.steps() * std::chrono::seconds{result_->step_s()};
+  const auto before = history_->scales().first(history_->places_until(after));
+  return std::cmp_less(std::ranges::count_if(before, std::identity{}), kLeastSteps);
+}
+
 std::optional<Reason> RuleChecker::obstacle_to(const wire::Rule& rule) const {
   // Money is lost in a closed market too, as by the first prices of a morning.
   if (rule.when() != wire::Rule::PNL) {
@@ -133,11 +139,7 @@ std::optional<Reason> RuleChecker::obstacle_to(const wire::Rule& rule) const {
     if (history_->is_closed()) return reasons::kMarketClosed;
     const std::chrono::seconds step{result_->step_s()};
     if (history_->past() && history_->moves_after(version_ - step).back()->days > 0) return {};
-    const auto before =
-        history_->scales().first(history_->places_until(version_ - rule.steps() * step));
-    if (std::cmp_less(std::ranges::count_if(before, std::identity{}), kLeastSteps)) {
-      return reasons::kWarmingUp;
-    }
+    if (has_too_few_steps(rule)) return reasons::kTooFewSteps;
   }
   return std::nullopt;
 }
@@ -314,8 +316,11 @@ Verdict RuleChecker::check_gain(const wire::Rule& rule, const CheckedBook& book,
   std::optional<Reason> obstacle = obstacle_to(rule);
   std::optional<RecentGains::Measured> found = RecentGains::Measured{gains.gain(need.after), 1};
   if (rule.in_deviations()) found = obstacle ? std::nullopt : gains.measure(need.after);
-  // A book that has lost nothing passes, whatever its deviation.
-  if (!found && !obstacle && -gains.gain_in_hours(need.after) > kLeastMoney) {
+  // A book that has lost nothing passes, whatever its deviation. But one that has told of this
+  // waits for the steps that a morning brings, and does not tell again with each loss.
+  if (!found && !obstacle &&
+      (-gains.gain_in_hours(need.after) > kLeastMoney ||
+       (state.reason() == reasons::kNoDeviation.text && has_too_few_steps(rule)))) {
     obstacle = reasons::kNoDeviation;
   }
   Alerts alerts = end_causes(rule, state);

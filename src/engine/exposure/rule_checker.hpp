@@ -80,6 +80,8 @@ class RuleChecker {
  private:
   using Alerts = Verdict::Alerts;
 
+  /// For a deviation by the window.
+  bool has_too_few_steps(const wire::Rule& rule) const;
   /// Why this version's market lets no rule with those terms be checked, whatever its book.
   std::optional<Reason> obstacle_to(const wire::Rule& rule) const;
   /// By rank, whether the rule is about the group.

@@ -50,6 +50,7 @@ inline constexpr Reason kSkipped{"skipped", kOutage, kShard};
 inline constexpr Reason kBehind{"behind", kOutage, kShard};
 inline constexpr Reason kWarmingUp{"warming up", kOutage, kShard};
 inline constexpr Reason kWindowTooShort{"window too short", kFault, kRule};
+inline constexpr Reason kTooFewSteps{"too few steps", kFault, kRule};
 inline constexpr Reason kNoFactors{"no factors", kFault, kRule};
 inline constexpr Reason kUndelivered{"too many undelivered", kFault, kRule};
 inline constexpr Reason kTooManyBooks{"too many books", kFault, kBook};

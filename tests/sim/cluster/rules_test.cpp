@@ -225,7 +225,22 @@ TEST_F(Rules, OnEveryBookTellIfOnePublisherAloneLacksTheirViewsResults) {
   world_.network().inspector = nullptr;
 }
 
-TEST_F(Rules, DoNotEndAgainWhatALostLogMayHaveEnded) {
+TEST_F(Rules, OnGainsMissNoVersionAsAllPublishersRestart) {
+  put_book(kBobs, {});
+  put_rule("losing", bob({}), kBobs);
+  auto rule = risk::value_in<wire::Rule>(firm_.catalog().find(risk::kRulePrefix + "losing"));
+  rule.set_when(wire::Rule::PNL);
+  rule.set_steps(2);
+  rule.set_above(1e9);
+  firm_.write(risk::kRulePrefix + "losing", &rule);
+  world_.run_for(30s);
+  firm_.stop_services();
+  world_.run_for(2s);
+  firm_.restart_services();
+  EXPECT_THAT(story("losing"), IsEmpty());
+}
+
+TEST_F(Rules, EndWhatFellDueBeforeARestore) {
   put_book(kBobs, {});
   put_rule("own", bob({}), kBobs);
   world_.run_for(3s);
@@ -237,8 +252,8 @@ TEST_F(Rules, DoNotEndAgainWhatALostLogMayHaveEnded) {
   firm_.write(std::string{Catalog::kRestoredKey}, &any);
   firm_.restart_services();
   EXPECT_THAT(story("own", 10s), ElementsAre("share", "restored", "resumed"));
-  EXPECT_THAT(firm_.alerts([](auto& it) { return it.rule() == "own" && it.since() != 0; }),
-              IsEmpty());
+  const auto is_end = [](const wire::Alert& it) { return it.rule() == "own" && it.since() != 0; };
+  EXPECT_THAT(firm_.alerts(is_end), testing::Not(IsEmpty()));
 }
 
 TEST_F(Rules, GoOnOnceAHeldTokenIsReinstated) {

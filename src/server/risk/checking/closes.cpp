@@ -17,18 +17,10 @@ constexpr seconds kShortestClose = 20min;
 /// A longer step has no time of day to speak of.
 constexpr seconds kLongestStep = 15min;
 
-/// A pause that is shorter than a night begins no market day.
-constexpr seconds kLongestPause = 4h;
-
 /// How many of the newest steps are searched for the last move.
 constexpr std::int64_t kMostStillSteps = 32;
 
 bool has_moves(const wire::Step& step) { return !step.has_usual() || step.usual().size() != 0; }
-
-bool is_weekend(Version time) {
-  const std::chrono::sys_days day{std::chrono::floor<days>(time.time_since_epoch())};
-  return std::chrono::weekday{day}.iso_encoding() > 5;
-}
 
 /// How much later in UTC the market's hours are today than they were at that time. A time before
 /// the days that `usual` names goes with the oldest of them.
@@ -40,6 +32,13 @@ seconds change_since(Version time, const wire::Usual& usual) {
 
 }  // namespace
 
+bool is_weekend(Version time) {
+  constexpr auto kIntoSession = 3h;
+  const std::chrono::sys_days day{
+      std::chrono::floor<days>((time + kIntoSession).time_since_epoch())};
+  return std::chrono::weekday{day}.iso_encoding() > 5;
+}
+
 std::vector<EarlierDay> days_before(Version stop, const wire::Usual& usual) {
   std::vector<EarlierDay> earlier;
   for (const int each : kDaysAgo) {
@@ -49,19 +48,8 @@ std::vector<EarlierDay> days_before(Version stop, const wire::Usual& usual) {
   return earlier;
 }
 
-std::optional<Version> next_market_day(Version time, const wire::Usual& usual) {
-  std::vector<std::int64_t> starts(usual.past_days().begin(), usual.past_days().end());
-  starts.push_back(usual.day());
-  const auto next = std::ranges::upper_bound(starts, count(time));
-  if (next == starts.begin() || next == starts.end()) return std::nullopt;
-  if (time - to_version(*std::prev(next)) >= days{1}) return std::nullopt;
-  return to_version(*next);
-}
-
 std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> earlier,
                                      const wire::Usual& usual, seconds step) {
-  // A session that opens late on a Sunday in UTC is a Monday's.
-  constexpr auto kIntoSession = 3h;
   if (step > kLongestStep) return std::nullopt;
   std::vector<seconds> daily;
   std::vector<seconds> weekly;
@@ -76,7 +64,7 @@ std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> e
       daily.push_back(length % days{1});
       later += day.outlasted ? 1 : 0;
       if (day.ago % days{7} == days{0}) weekly.push_back(length);
-      trades_at_weekends |= is_weekend(day.next + kIntoSession);
+      trades_at_weekends |= is_weekend(day.next);
     }
   }
   // A feed that dies just before the close is earlier than nearly every close.
@@ -85,7 +73,7 @@ std::optional<Version> usual_opening(Version stop, std::span<const EarlierDay> e
   if (daily.size() <= trading) return std::nullopt;
   std::ranges::sort(daily);
   Version opens = stop + daily[(daily.size() - 1) / 2];
-  while (!trades_at_weekends && is_weekend(opens + kIntoSession)) opens += days{1};
+  while (!trades_at_weekends && is_weekend(opens)) opens += days{1};
   return opens;
 }
 
@@ -133,23 +121,11 @@ void Closes::read_day(EarlierDay& day, seconds step, seconds tail) {
     };
     queries_.push_back(archive_.first_step(from, each, count_down(step)));
   };
+  read(then - kLongestOverrun, [&day, limit](Version at, bool) { day.was_open = at <= limit; });
   read(then + 1s, [&day, limit](Version at, bool moves) { day.outlasted = moves && at <= limit; });
   read(limit + 1s,
        [&day, then](Version at, bool moves) { day.went_on = moves && at < then + kShortestClose; });
-  if (of_ == Of::kQuotes) {
-    read(then - kLongestOverrun, [&day, limit](Version at, bool) { day.was_open = at <= limit; });
-    read(limit + tail + 1s, [&day](Version at, bool) { day.next = at; });
-    return;
-  }
-  // Steps go on all night, so the next one tells nothing.
-  const std::optional<Version> morning = next_market_day(then, usual_);
-  day.was_open = morning.has_value();
-  day.next = morning.value_or(then);
-  for (seconds later = kShortestClose; morning && later <= kLongestPause; later += kShortestClose) {
-    read(then + later, [&day](Version at, bool moves) {
-      if (moves) day.next = std::min(day.next, at);
-    });
-  }
+  read(limit + tail + 1s, [&day](Version at, bool) { day.next = at; });
 }
 
 Archive::Done Closes::count_down(seconds step) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <chrono>
-#include <cstdint>
 #include <list>
 #include <optional>
 #include <span>
@@ -25,7 +24,6 @@ struct EarlierDay {
   bool outlasted = false;
   bool went_on = false;
   /// The first version with quotes, after those that only follow the last quote before then.
-  /// For a stop of trading, the first at which the market was open again.
   Version next;
 };
 
@@ -35,12 +33,12 @@ inline constexpr std::chrono::seconds kLongestOverrun = 15min;
 /// How much a market's close may vary from day to day, or how much later it may open.
 inline std::chrono::seconds leeway(std::chrono::seconds step) { return 1min + step; }
 
+/// A session that opens late on a Sunday in UTC is a Monday's.
+bool is_weekend(Version time);
+
 /// The days to be asked about for a stop whose last step has that `usual`. Only their
 /// first two fields are set.
 std::vector<EarlierDay> days_before(Version stop, const wire::Usual& usual);
-
-/// When the market day after that time began, if `usual` names it and the one before.
-std::optional<Version> next_market_day(Version time, const wire::Usual& usual);
 
 /// If prices usually stop moving at this time, the version at which they usually move again.
 /// spec/api.md has the rule.
@@ -59,13 +57,10 @@ class Closes {
     std::optional<Version> opens;
   };
 
-  /// What has stopped: all quotes, or only the moves of all but a few instruments.
-  enum class Of : std::uint8_t { kQuotes, kTrading };
+  Closes(Env& env, const Cluster& cluster, std::string_view name)
+      : env_(env), archive_(env, cluster, name, kPatience) {}
 
-  Closes(Env& env, const Cluster& cluster, std::string_view name, Of of)
-      : env_(env), of_(of), archive_(env, cluster, name, kPatience) {}
-
-  /// The stop is at `newest`, or a little earlier. Empty while the log is being read: ask
+  /// `newest` is the last version that has been sealed. Empty while the log is being read: ask
   /// again.
   std::optional<Finding> latest(const wire::Settings& settings, Version newest);
 
@@ -77,7 +72,6 @@ class Closes {
   Archive::Done count_down(std::chrono::seconds step);
 
   Env& env_;
-  Of of_;
   Archive archive_;
   Version newest_;
   std::optional<Instant> asked_at_;

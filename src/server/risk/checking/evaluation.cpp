@@ -162,14 +162,31 @@ void Evaluation::begin(View& view, const LiveMarket::Arrival& arrival) {
   if (std::get<Version>(former) == version) return;
   view.next_rule.clear();
   view.told_of.clear();
+  follow_closes(view, result, history);
+}
+
+void Evaluation::follow_closes(View& view, const wire::Result& result,
+                               const HistoryPtr& history) const {
+  const Version version = to_version(result.version());
+  const Version last_change =
+      history ? history->moves_after(version - step_).back()->last_change : Version{};
+  // A step knows only whether an earlier one had moves, so this is of the version before.
+  constexpr int kThin = kLullSteps * kOpenForFew;
+  if (view.thinness == 0) view.thin_from = view.last;
+  if (!view.closed_from) {
+    view.thinness = std::max(view.thinness - 1, 0);
+  } else if (last_change == view.last) {
+    view.thinness = std::min(view.thinness + kOpenForFew, kThin + kOpenForFew);
+  }
   if (!result.closed() && !(history && history->is_closed())) {
     view.closed_from.reset();
   } else if (!view.closed_from) {
     view.closed_from = version;
   }
-  view.is_lull = !view.closed_from || version < *view.closed_from + kLullSteps * step_ ||
-                 !history ||
-                 history->moves_after(version - step_).back()->last_change < *view.closed_from;
+  const Version from = view.closed_from.value_or(version);
+  const bool is_long = version >= from + kLullSteps * step_ &&
+                       (last_change >= from || version >= from + kLongestStillness);
+  view.is_lull = !view.closed_from || (!is_long && view.thinness < kThin);
 }
 
 Evaluation::Turn Evaluation::check_all(View& view, const Rules::OfView& rules,

@@ -18,6 +18,7 @@
 #include "risk/books/books.hpp"
 #include "risk/checking/live_market.hpp"
 #include "risk/checking/shard_of.hpp"
+#include "risk/checking/trading_hours.hpp"
 
 namespace comove::risk {
 
@@ -40,6 +41,11 @@ class Evaluation {
   static constexpr int kSteadyResults = 5;
   /// A thin market often counts as closed for fewer steps than this.
   static constexpr int kLullSteps = 5;
+  /// As many in which a few prices move count as such a stretch, unless so many open ones lie
+  /// between each two. A thin line beside a dead one opens the market every few steps.
+  static constexpr int kOpenForFew = TradingHours::kOpenForFew;
+  /// Prices that come once a minute stand still for less than this.
+  static constexpr Duration kLongestStillness = 70s;
   /// A crash fires thousands of rules on a group of thousands, and each alert goes out by itself.
   static constexpr std::size_t kMostMembers = 500;
   /// An outcome takes no more alerts once it has so many bytes.
@@ -141,9 +147,13 @@ class Evaluation {
     /// The rules whose parts have told that they miss that result, or those before it.
     std::set<std::string, std::less<>> told_of;
     /// The first version of the closed stretch that it is in, and whether that is only a lull: it
-    /// is short, or no price has moved in it.
+    /// is short, or no price has moved in it yet.
     std::optional<Version> closed_from;
     bool is_lull = true;
+    /// It rises by kOpenForFew with each closed version in which a price moved, and falls by one
+    /// with each open one. It has been above 0 since that version.
+    int thinness = 0;
+    Version thin_from;
     Instant asked_at = Instant::min();
     /// The last version that it has waited with for a book although it was late, since when, and
     /// how many reads had failed by then.
@@ -185,6 +195,7 @@ class Evaluation {
   bool may_wait_late(const Subject& subject, Version version);
   void ask_for_books(View& view, const Rules::OfView& rules, Version version);
   void begin(View& view, const LiveMarket::Arrival& arrival);
+  void follow_closes(View& view, const wire::Result& result, const HistoryPtr& history) const;
   /// It pauses only after at least one rule, and waits for a book or for room for its outcomes.
   Turn check_all(View& view, const Rules::OfView& rules, const LiveMarket::Arrival& arrival,
                  bool can_wait, Instant pause_at);

@@ -5,6 +5,7 @@
 #include "risk/checking/evaluation.hpp"
 #include "risk/checking/outages.hpp"
 #include "risk/checking/shard_of.hpp"
+#include "wire/format.hpp"
 #include "wire/versions.hpp"
 
 namespace comove::risk {
@@ -33,13 +34,19 @@ void Evaluation::account_for(const Subject& subject, Version version, Verdict ve
   std::optional<Reason>& reason = verdict.not_checked_because;
   Verdict::Alerts& alerts = verdict.alerts;
   Version from = version;
-  // A rule that is checked against prices that stand still may be blind too: their line may be
-  // dead.
-  const bool was_closed = view.closed_from && state.reason() == reasons::kMarketClosed.text;
-  if (!reason && (!view.is_lull || was_closed)) reason = reasons::kMarketClosed;
-  if (reason == reasons::kMarketClosed) {
-    from = view.closed_from.value_or(version);
-    if (view.is_lull && !was_closed) reason.reset();
+  if (!reason || reason == reasons::kMarketClosed) {
+    // A rule that is checked against prices that stand still may be blind too: their line may be
+    // dead. But any other interruption ends first, as it would in an open market.
+    const bool was_closed = state.reason() == reasons::kMarketClosed.text;
+    const bool is_closed = was_closed
+                               ? !view.is_lull || (view.closed_from && memory.steady_results == 0)
+                               : !view.is_lull && state.interrupted_from() == 0;
+    // A sender of release 0.8.0 would not know a usual close, and tell of it rule by rule.
+    const bool may_tell = is_closed && active_format(sources_.catalog) >= wire::kFormat8;
+    reason = may_tell ? std::optional{reasons::kMarketClosed} : std::nullopt;
+    from = std::max(
+        std::min(view.closed_from.value_or(version), view.thinness > 0 ? view.thin_from : version),
+        to_version(state.version()) + step_);
   }
   if (reason) {
     interrupt(subject, *reason, from, alerts);

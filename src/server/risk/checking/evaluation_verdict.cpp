@@ -93,8 +93,8 @@ std::optional<Verdict> Evaluation::judge(const Subject& subject, const Rights& r
   }
   // The log that was lost may have raised this version's alerts, under other ids.
   const wire::CatalogEntry* restore = sources_.catalog.find(Catalog::kRestoredKey);
-  const UnixNanos restored_at = restore != nullptr ? to_time(restore->written_ns()) : UnixNanos{};
-  if (version <= restored_at) return Verdict::not_checked(reasons::kRestored);
+  if (restore != nullptr && version <= to_time(restore->written_ns()))
+    return Verdict::not_checked(reasons::kRestored);
   if (arrival.result.no_quotes()) return Verdict::not_checked(reasons::kNoQuotes);
   if (is_backfill(arrival.result)) return Verdict::not_checked(reasons::kBackfill);
   if ((needs_history(terms) && !std::get<HistoryPtr>(view.begun)) ||
@@ -125,13 +125,7 @@ std::optional<Verdict> Evaluation::judge(const Subject& subject, const Rights& r
 
   if (view.checker.needs_start(terms)) start_books(subject, version);
   view.checker.limit_states(limits_.bytes_for(id));
-  Verdict verdict = view.checker.check(terms, rule.watched, book, memory.state);
-  // The same holds for the ends that fell due in the log that was lost.
-  std::erase_if(verdict.alerts, [&](const wire::Alert& alert) {
-    return alert.kind() == wire::Alert::ENDED &&
-           to_version(alert.version()) + kRearmSteps * step_ <= restored_at;
-  });
-  return verdict;
+  return view.checker.check(terms, rule.watched, book, memory.state);
 }
 
 }  // namespace comove::risk

@@ -10,6 +10,8 @@ namespace {
 
 /// A start reads this many results of each list view, and there may be a thousand views.
 constexpr std::uint32_t kRecentListResults = 16;
+/// It has the returns of so many versions before its start, which its last run may have left.
+constexpr std::int64_t kRecentHistories = 16;
 
 }  // namespace
 
@@ -39,7 +41,8 @@ LogFollower::Handlers LiveMarket::log_handlers() {
             handlers_.on_news();
           },
       .on_rewind = [this] { rewind(); },
-      .judges_age = false};
+      .judges_age = false,
+      .lead_in = kRecentHistories};
   handlers.on_result = [this](const wire::Result& result) { take(result); };
   // With this, groups do not wait for their graph.
   handlers.on_graph = [](const wire::GraphReport&) {};
@@ -108,10 +111,14 @@ void LiveMarket::take(const wire::Step& step, bool more) {
   tape_.set_past(usual_.add(step));
   tape_.absorb(step);
   moves_.take(step);
-  if (more && !tape_.is_whole()) return;
+  const Version version = to_version(step.version());
+  const bool is_lead_in = !has_filled_ && version + kRecentHistories * step_ < log_.newest();
+  if (more && (!tape_.is_whole() || is_lead_in || (newest() && version <= newest()->version())))
+    return;
+  has_filled_ |= !more || version + step_ >= log_.newest();
   histories_.push_back(std::make_shared<ReturnHistory>(tape_, newest().get(), moves_));
   if (histories_.size() > kMostKept) histories_.pop_front();
-  handlers_.on_news();
+  add_past();
 }
 
 void LiveMarket::take(const wire::Result& result) {
@@ -130,6 +137,7 @@ void LiveMarket::rewind() {
   moves_ = {};
   usual_.forget();
   histories_.clear();
+  has_filled_ = false;
   newest_result_ = {};
   listings_.forget();
   for (auto& [id, view] : views_) view = {.is_list = view.is_list};

@@ -45,7 +45,7 @@ class LiveMarket {
 
   bool is_ready() const { return log_.settings() && step_ > 0s; }
   /// Whether the log has returns that it has yet to read.
-  bool is_filling() const { return log_.newest() != Version{} && !newest(); }
+  bool is_filling() const { return log_.newest() != Version{} && !has_filled_; }
   /// The same, unless only new quotes can bring them, as when the archive had the last window.
   bool will_fill() const { return is_filling() && !log_.lacks_window(); }
   /// These two may be asked once it is ready.
@@ -92,6 +92,7 @@ class LiveMarket {
   LastMoves moves_;
   UsualKeeper usual_;
   std::deque<HistoryPtr> histories_;
+  bool has_filled_ = false;
   Version newest_result_;
   std::map<std::string, View> views_;
   LogFollower log_;

@@ -1,6 +1,7 @@
 #include "risk/checking/outages.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "exposure/verdict.hpp"
@@ -38,15 +39,23 @@ void lower(std::int64_t& least, std::int64_t version) {
   least = least == 0 ? version : std::min(least, version);
 }
 
-void note_interruption(const wire::Alert& alert, UnixNanos now, wire::Outage& outage) {
+/// Whether an interruption with that view and those destinations is part of what has been told.
+bool is_told(const wire::Outage& outage, const auto& views, const auto& to, UnixNanos now) {
   const auto is_told_to = [&](const std::string& name) { return has(outage.to(), name); };
-  const bool is_told = outage.told_ns() != 0 && std::ranges::all_of(alert.to(), is_told_to) &&
-                       (has(outage.views(), alert.view()) || has(outage.views(), kAnyView) ||
-                        now < to_time(outage.told_ns()) + Outages::kJoinTime);
-  outage.set_missed(std::max(outage.missed(), alert.version()));
-  if (is_told) {
-    outage.set_since(std::min(outage.since(), alert.version()));
-    return add_view(*outage.mutable_views(), alert.view());
+  const auto is_told_of = [&](const std::string& view) { return has(outage.views(), view); };
+  return outage.told_ns() != 0 && std::ranges::all_of(to, is_told_to) &&
+         (std::ranges::all_of(views, is_told_of) || is_told_of(kAnyView) ||
+          now < to_time(outage.told_ns()) + Outages::kJoinTime);
+}
+
+void note_interruption(const wire::Alert& alert, UnixNanos now, wire::Outage& outage) {
+  // A close is judged first, since the outage may end while a usual one lasts.
+  if (alert.reason() != reasons::kMarketClosed.text) {
+    outage.set_missed(std::max(outage.missed(), alert.version()));
+    if (is_told(outage, std::array{alert.view()}, alert.to(), now)) {
+      outage.set_since(std::min(outage.since(), alert.version()));
+      return add_view(*outage.mutable_views(), alert.view());
+    }
   }
   // A close excuses only its own versions. What follows it is judged by itself.
   if (outage.opens() != 0 &&
@@ -85,16 +94,30 @@ wire::Alert notice_to(const std::string& owner, wire::Alert::Kind kind, std::int
   return notice;
 }
 
-wire::Alert tell(const std::string& owner, wire::Outage& outage, UnixNanos now) {
-  wire::Alert notice = notice_to(owner, wire::Alert::INTERRUPTED, outage.untold());
-  notice.set_reason(outage.reason());
+/// What was untold becomes part of what has been told.
+void join(wire::Outage& outage) {
   std::int64_t since = outage.since();
   lower(since, outage.untold());
   outage.set_since(since);
-  outage.set_told_ns(count(now));
   for (const std::string& view : outage.untold_views()) add_view(*outage.mutable_views(), view);
   for (const std::string& name : outage.untold_to()) add_once(*outage.mutable_to(), name);
   forget_untold(outage);
+}
+
+void forget_told(wire::Outage& outage) {
+  outage.clear_since();
+  outage.clear_resumed();
+  outage.clear_views();
+  outage.clear_to();
+  outage.clear_told_ns();
+  outage.clear_missed();
+}
+
+wire::Alert tell(const std::string& owner, wire::Outage& outage, UnixNanos now) {
+  wire::Alert notice = notice_to(owner, wire::Alert::INTERRUPTED, outage.untold());
+  notice.set_reason(outage.reason());
+  outage.set_told_ns(count(now));
+  join(outage);
   *notice.mutable_to() = outage.to();
   return notice;
 }
@@ -157,7 +180,9 @@ void Outages::note_lags(UnixNanos now, std::size_t most, Draft& draft) {
   lags_noted_at_ = {};
   for (const auto& [owner, own] : rules_.by_owner()) {
     if (draft.size() >= most) return;
-    if (value_in<wire::Outage>(catalog_.find(kOutagePrefix + owner)).told_ns() != 0) continue;
+    // A lag is of no view.
+    const auto told = value_in<wire::Outage>(catalog_.find(kOutagePrefix + owner)).views();
+    if (has(told, "") || has(told, kAnyView)) continue;
     for (const std::string& id : own.ids) {
       const std::optional<Version> from = progress_.first_lacking(id, lagging);
       // A shard may have had nothing to do until a new rule came.
@@ -188,9 +213,9 @@ bool Outages::has_witness(const std::string& owner, std::int64_t from) {
   return found != ids.end();
 }
 
-bool Outages::is_over(const std::string& owner, const wire::Outage& outage, UnixNanos now) {
+bool Outages::has_passed(const std::string& owner, const wire::Outage& outage,
+                         UnixNanos now) const {
   if (outage.resumed() == 0 && now < to_time(outage.told_ns()) + kShortestOutage) return false;
-  if (witnesses_.contains(owner) && has_witness(owner, 0)) return false;
   // A shard that has yet to come so far may meet the same outage.
   const Version passed =
       std::max(to_version(outage.resumed()), to_version(outage.missed()) + market_.step());
@@ -198,23 +223,63 @@ bool Outages::is_over(const std::string& owner, const wire::Outage& outage, Unix
   const auto is_unsure = [&](const std::string& id) {
     return progress_.first_lacking(id, unsure).has_value();
   };
-  return (unsure.none() || std::ranges::none_of(rules_of(owner), is_unsure)) &&
-         !has_witness(owner, 0);
+  return unsure.none() || std::ranges::none_of(rules_of(owner), is_unsure);
+}
+
+bool Outages::is_over(const std::string& owner, const wire::Outage& outage, UnixNanos now) {
+  // The last witness is the quickest to ask.
+  if (witnesses_.contains(owner) && has_witness(owner, 0)) return false;
+  return has_passed(owner, outage, now) && !has_witness(owner, 0);
+}
+
+bool Outages::is_over_but_for_a_close(const std::string& owner, const wire::Outage& outage,
+                                      UnixNanos now) const {
+  const auto is_unexcused = [&](const std::string& id) {
+    const wire::RuleState state = state_of(catalog_, id, rules_.find(id)->revision);
+    return reasons::is_outage(state.reason()) &&
+           (reasons::kind_of(state.reason()) != reasons::kind_of(outage.reason()) ||
+            state.interrupted_from() < outage.untold());
+  };
+  return std::ranges::none_of(rules_of(owner), is_unexcused) && has_passed(owner, outage, now);
 }
 
 Outages::Decision Outages::judge(wire::Outage& outage) {
   const HistoryPtr newest = market_.newest();
   if (!reasons::may_be_close(outage.reason()) || !newest) return Decision::kTell;
+  if (outage.reason() == reasons::kMarketClosed.text) return judge_by_hours(outage);
   const std::optional<Closes::Finding> found =
-      outage.reason() == reasons::kMarketClosed.text
-          ? ends_of_trading_.latest(market_.settings(),
-                                    to_version(outage.untold()) - market_.step())
-          : ends_of_quotes_.latest(market_.settings(), newest->version());
+      closes_.latest(market_.settings(), newest->version());
   if (!found) return Decision::kWait;
   // A close does not excuse a version in which prices moved.
   if (!found->opens || to_version(outage.untold()) <= found->stop) return Decision::kTell;
   outage.set_opens(count(*found->opens));
   outage.set_closed(count(found->stop));
+  return Decision::kClosed;
+}
+
+Outages::Decision Outages::judge_by_hours(wire::Outage& outage) {
+  const std::chrono::seconds step = market_.step();
+  const Version newest = market_.newest()->version();
+  // A market may close a little earlier than usual, and open a little later.
+  const Version since = to_version(outage.untold());
+  const bool is_new = outage.opens() == 0;
+  const Version time =
+      is_new ? since + leeway(step)
+             : std::max(since + leeway(step), newest - leeway(step) - TradingHours::kGrain);
+  const std::optional<TradingHours::Finding> found = hours_.at(time, newest, step);
+  if (!found) return Decision::kWait;
+  // A night that is excused goes on through a first weekend.
+  if (found->market == TradingHours::Usually::kUnknown)
+    return is_new ? Decision::kTell : Decision::kWait;
+  if (found->market == TradingHours::Usually::kOpen) {
+    if (is_new) return Decision::kTell;
+    outage.set_untold(count(std::max(since, std::min(time, to_version(outage.opens())))));
+    outage.set_reason(std::string{kNotOpened});
+    return Decision::kTell;
+  }
+  if (!is_new && to_version(outage.opens()) > time) return Decision::kWait;
+  outage.set_opens(count(found->next_day));
+  outage.set_closed(count(since - step));
   return Decision::kClosed;
 }
 
@@ -239,7 +304,10 @@ void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_wh
     if (outage.untold() != 0) {
       const Decision decision =
           outage.opens() != 0 ? judge_close(owner, outage, now) : judge(outage);
-      if (decision == Decision::kTell) {
+      if (decision == Decision::kTell && outage.reason() == reasons::kMarketClosed.text &&
+          outage.opens() == 0 && is_told(outage, outage.untold_views(), outage.untold_to(), now)) {
+        join(outage);
+      } else if (decision == Decision::kTell) {
         // Rules that other publishers check may join in a moment, so all their destinations hear.
         for (const std::string& id : rules_of(owner)) {
           for (const auto& name : rules_.find(id)->terms.to()) add_once(*outage.mutable_to(), name);
@@ -247,6 +315,12 @@ void Outages::review(std::vector<wire::Alert>& alerts, UnixNanos now, bool is_wh
         alerts.push_back(tell(owner, outage, now));
       }
       if (decision != Decision::kWait) draft[owner] = outage;
+      if (decision == Decision::kWait && outage.opens() != 0 && outage.told_ns() != 0 &&
+          is_settled && is_over_but_for_a_close(owner, outage, now)) {
+        alerts.push_back(end_of(owner, outage, now));
+        forget_told(outage);
+        draft[owner] = outage;
+      }
     } else if (is_settled && is_over(owner, outage, now)) {
       if (outage.told_ns() != 0) alerts.push_back(end_of(owner, outage, now));
       draft[owner] = std::nullopt;
@@ -261,12 +335,13 @@ Outages::Decision Outages::judge_close(const std::string& owner, wire::Outage& o
   const Version last_of_day =
       to_version(outage.closed()) + (market_.settings().max_gap() + 2) * step;
   const HistoryPtr newest = market_.newest();
-  if (newest && newest->version() > last_of_day &&
-      (outage.reason() != reasons::kMarketClosed.text || !newest->is_closed())) {
+  const bool goes_on = outage.reason() == reasons::kMarketClosed.text;
+  if (newest && newest->version() > last_of_day && !(goes_on && newest->is_closed())) {
     const UnixNanos reopened_at = reopened_at_.try_emplace(owner, now).first->second;
     return now > reopened_at + patience ? Decision::kTell : Decision::kWait;
   }
   reopened_at_.erase(owner);
+  if (goes_on) return newest ? judge_by_hours(outage) : Decision::kWait;
   if (now <= to_version(outage.opens()) + leeway(step) + step) return Decision::kWait;
   outage.set_untold(std::max(outage.untold(), outage.opens()));
   outage.set_reason(std::string{kNotOpened});

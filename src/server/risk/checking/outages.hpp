@@ -11,6 +11,7 @@
 #include "comove/risk.pb.h"
 #include "risk/checking/closes.hpp"
 #include "risk/checking/progress.hpp"
+#include "risk/checking/trading_hours.hpp"
 
 namespace comove::risk {
 
@@ -46,8 +47,8 @@ class Outages {
         rules_(sources.rules),
         market_(sources.market),
         progress_(progress),
-        ends_of_quotes_(env, cluster, name, Closes::Of::kQuotes),
-        ends_of_trading_(env, cluster, name, Closes::Of::kTrading) {}
+        closes_(env, cluster, name),
+        hours_(env, cluster, name) {}
 
   /// Takes such interruptions, and their ends, out of the alerts.
   void fold(std::vector<wire::Alert>& alerts, UnixNanos now, Draft& draft) const;
@@ -68,18 +69,25 @@ class Outages {
   void note_lags(UnixNanos now, std::size_t most, Draft& draft);
   /// Whether the state of one of the owner's rules tells of an outage from that version or later.
   bool has_witness(const std::string& owner, std::int64_t from);
+  /// Whether the shards of the owner's rules are past what has been told.
+  bool has_passed(const std::string& owner, const wire::Outage& outage, UnixNanos now) const;
   /// Whether each of the owner's rules is known to be checked again, or stopped for another reason.
   bool is_over(const std::string& owner, const wire::Outage& outage, UnixNanos now);
+  /// The same, where a usual close is such a reason.
+  bool is_over_but_for_a_close(const std::string& owner, const wire::Outage& outage,
+                               UnixNanos now) const;
   /// Sets the outage's `opens` for a usual close.
   Decision judge(wire::Outage& outage);
+  /// The same for one in which a few instruments go on, for as long as it lasts.
+  Decision judge_by_hours(wire::Outage& outage);
   Decision judge_close(const std::string& owner, wire::Outage& outage, UnixNanos now);
 
   const Catalog& catalog_;
   const Rules& rules_;
   const LiveMarket& market_;
   const Progress& progress_;
-  Closes ends_of_quotes_;
-  Closes ends_of_trading_;
+  Closes closes_;
+  TradingHours hours_;
   UnixNanos lags_noted_at_;
   /// By owner, the rule that has_witness() has last found.
   std::map<std::string, std::string> witnesses_;
