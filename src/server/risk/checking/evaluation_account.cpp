@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "catalog/active_format.hpp"
 #include "risk/checking/evaluation.hpp"
 #include "risk/checking/outages.hpp"
 #include "risk/checking/shard_of.hpp"
