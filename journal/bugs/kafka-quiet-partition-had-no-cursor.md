@@ -14,3 +14,6 @@ A partition of heartbeats alone would now have stopped a run once retention pass
 **Cost.** After a first run with wrong flags, retention can make the next ask for `--skip-lost`. 0.8.0 refuses the longer cursor.
 
 **Not chosen.** Asking the broker for the oldest offset at the start. One broker that is away would stop the run, and a compacted topic's first gap would count as a loss.
+
+**What the fix broke.** A second model found that a partition whose prices had unknown names passed for one of heartbeats, so the flags that its warning asked for stored nothing.
+The cursor now stays once a skipped message names a symbol, has a number with a fraction, or is no JSON. The test is `test_a_partition_of_unknown_prices_waits_for_its_flags`.

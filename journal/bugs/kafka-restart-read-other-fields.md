@@ -16,6 +16,9 @@
 
 **Test.** `test_a_restart_reads_the_same_fields`, `test_a_trade_is_no_quote_once_the_last_quote_is_deleted`, and `MessageReader.ReadsByTheShape...`, which compares a restart with a steady run for every pair of 11 messages.
 
-**Cost.** About 45 bytes in each batch. The first run after 0.8.0 still chooses from the last quote.
+**Cost.** About 45 bytes in each batch.
 
 **Failed attempt.** The shape at first held whatever `--where` said. A topic that began with a trade then stayed stuck under the very `--where` that its error advises.
+
+**Found later,** by a second model. A cursor of 0.8.0 has no shape, so the last quote chose, and that guess was saved for good. A guess between two prices is now not saved, and the first message that has only the other stops the feed, which asks for `--price-column`.
+Until then it reads as a restart of 0.8.0 would, which may be the wrong price. Asking at once would stop every topic that always has both. The test is `test_a_cursor_with_no_shape_does_not_settle_between_two_prices`.

@@ -97,3 +97,28 @@ def test_a_trade_is_no_quote_once_the_last_quote_is_deleted(cluster, broker):
     broker.keep(broker.end, broker.end)
     broker.write({"ts": time.time_ns(), "symbol": "A", "price": 9}, quote(2))
     relay_until(cluster, broker, [1, 2])
+
+
+def test_a_cursor_with_no_shape_does_not_settle_between_two_prices(cluster, broker):
+    def trade(price, **more):
+        return {"ts": START + price, "symbol": "A", "price": price} | more
+
+    broker.write(trade(1), trade(2, mid=2))
+    set_cursor(cluster, "1")
+    relay_until(cluster, broker, [9, 2])
+    broker.write(trade(3))
+    assert "give --price-column" in failure_of(cluster, broker)
+    relay_until(cluster, broker, [9, 2, 3], "--price-column", "price")
+
+
+def test_a_partition_of_unknown_prices_waits_for_its_flags(cluster, kafka):
+    topic = kafka.topic(partitions=2)
+    topic.write({"ts": START + 7, "symbol": "B", "kauf": 7, "verk": 8}, partition=1)
+    process = relay(cluster, topic.url)
+    assert any("skipped" in line for line in process.stderr)
+    for second in 1, 2, 3:
+        topic.write(quote(second))
+        wait_for(lambda last=second: last in bids(cluster))
+    process.terminate()
+    process.wait(60)
+    relay_until(cluster, topic, [1, 2, 3, 7], "--bid-column", "kauf", "--ask-column", "verk")

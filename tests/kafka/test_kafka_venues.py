@@ -48,3 +48,20 @@ def test_a_symbol_moves_overnight_or_when_that_is_accepted(cluster, kafka):
     relay_until(cluster, topic, [1, 2, 3, 4])
     topic.write(at_venue("X", 5, 60_000))
     relay_until(cluster, topic, [1, 2, 3, 4, 5])
+
+
+def test_producers_may_move_a_symbol_one_after_the_other(cluster, kafka):
+    topic = kafka.topic(partitions=2)
+    topic.write(at_venue("X", 1, 1), at_venue("X", 3, 3))
+    topic.write(at_venue("Y", 2, 2), partition=1)
+    assert "start again once" in failure_of(cluster, topic, "--skip-lost")
+    # What shows the move to be over lies many batches further on.
+    topic.write(*[at_venue("X", 7, 3, "B")] * 10_000, at_venue("X", 5, 5), partition=1)
+    process = relay(cluster, topic.url, "--skip-lost")
+    wait_for(lambda: process.poll() is not None or 5 in bids(cluster))
+    process.terminate()
+    assert "while it moves" in process.communicate(timeout=60)[1]
+    topic.write(at_venue("Y", 6, 6), partition=1)
+    process = relay(cluster, topic.url)
+    wait_for(lambda: process.poll() is not None or 6 in bids(cluster))
+    assert sorted(bid for bid in bids(cluster) if bid != 7) == [1, 2, 3, 5, 6]

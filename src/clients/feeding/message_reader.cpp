@@ -1,5 +1,6 @@
 #include "feeding/message_reader.hpp"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -9,8 +10,11 @@
 #include "base/error.hpp"
 #include "files/bytes/csv.hpp"
 #include "files/bytes/other_formats.hpp"
+#include "files/json/json_columns.hpp"
 #include "files/json/json_rows.hpp"
 #include "files/read/best_quotes.hpp"
+#include "files/read/columns.hpp"
+#include "files/read/price_text.hpp"
 
 namespace comove::feeding {
 namespace {
@@ -55,7 +59,61 @@ std::uint64_t count_out_of_range(const ReadReport& report) {
   return rows;
 }
 
+/// Unlike a heartbeat, it names a symbol or has a number with a fraction.
+bool may_be_quote(std::string_view json) try {
+  bool has_sign = false;
+  JsonFields{}.read(json.substr(0, json.find('\n')), nullptr, [&](JsonFields::Record record) {
+    for (const JsonFields::Field* field : record) {
+      const std::string key = heading_key(last_name_of(field->path));
+      const bool has_fraction = field->text.find('.') != field->text.npos && is_number(field->text);
+      has_sign |=
+          is_among(key, {headings::kSymbol}) || (has_fraction && !is_among(key, {headings::kTime}));
+    }
+  });
+  return has_sign;
+} catch (const Error&) {
+  return true;
+}
+
+/// The fields of which each could be the quote's one price.
+Row rival_prices(const JsonShape& shape) {
+  Row prices;
+  for (const std::string& path : shape.fields) {
+    const std::string key = heading_key(last_name_of(path));
+    if (is_among(key, {headings::kBid, headings::kAsk})) return {};
+    if (is_among(key, {headings::kAdjusted, headings::kPrice})) prices.push_back(path);
+  }
+  return prices;
+}
+
 }  // namespace
+
+std::optional<JsonShape> MessageReader::shape() const {
+  return guesses_price() ? std::nullopt : stream_->json_shape();
+}
+
+/// A cursor of release 0.8.0 has no shape. The last quote then stands in for the first, and may
+/// have a price that the first lacked.
+bool MessageReader::guesses_price() const {
+  if (!trusts_flags_ || earlier_shape_ ||
+      !(options_.price_column + options_.bid_column + options_.header).empty()) {
+    return false;
+  }
+  const std::optional<JsonShape> own = stream_->json_shape();
+  return own && rival_prices(*own).size() > 1;
+}
+
+void MessageReader::refuse_other_price() const {
+  try {
+    if (QuoteStream{std::string{kNameless}, options_}.add_whole(text_).empty()) return;
+  } catch (const Error&) {
+    return;
+  }
+  throw Error(
+      "has only some of the prices {}, and the line's cursor does not say which was read "
+      "so far; give --price-column",
+      fmt::join(rival_prices(*stream_->json_shape()), ", "));
+}
 
 std::span<const Quote> MessageReader::read(std::int64_t offset, std::string_view message) try {
   is_lead_in_ = false;
@@ -148,6 +206,7 @@ void MessageReader::restart() {
 
 std::span<const Quote> MessageReader::parse(std::string_view message) {
   const std::optional<std::string_view> plain = without_registry_prefix(message);
+  message_ = plain.value_or(message);
   if (!plain) {
     constexpr std::string_view kWhy =
         "has a schema registry's prefix and no plain JSON; Avro and Protobuf are not read";
@@ -179,11 +238,14 @@ std::span<const Quote> MessageReader::parse(std::string_view message) {
     throw Error("found no symbol; give --symbol-column, or --symbol");
   }
   has_quotes_ |= !quotes.empty();
+  if (quotes.empty() && has_quotes_ && !is_lead_in_ && !holds_rows() && guesses_price())
+    refuse_other_price();
   account_for_rows(quotes.size());
   return quotes;
 }
 
 void MessageReader::note_skipped(std::string_view why) {
+  if (!has_quotes_ && !may_have_skipped_quote_) may_have_skipped_quote_ = may_be_quote(message_);
   if (is_lead_in_ || !skipped_.add()) return;
   spdlog::warn("{}, offset {}: skipped ({} so far): {}", name_, offset_, skipped_.count(), why);
 }

@@ -43,6 +43,8 @@ class MessageReader : public QuoteSource {
   std::vector<JoinedRow> take_joined_rows() { return std::exchange(joined_rows_, {}); }
   /// How many times it has passed over a message, or a part of one.
   std::uint64_t skipped() const { return skipped_.count(); }
+  /// Whether one of those, before the first quote, might be a quote under other flags.
+  bool may_have_skipped_quote() const { return may_have_skipped_quote_; }
 
   /// Whether any message has given a quote. The next six need that.
   bool has_quotes() const { return has_quotes_; }
@@ -50,7 +52,8 @@ class MessageReader : public QuoteSource {
   std::span<const ShareSplit> splits() const override { return stream_->splits(); }
   bool joins_rows() const { return stream_->joins_rows(); }
   std::optional<PriceKind> prices() const { return stream_->report().prices; }
-  std::optional<JsonShape> shape() const { return stream_->json_shape(); }
+  /// Nothing while it is a guess.
+  std::optional<JsonShape> shape() const;
   /// Where another reader must start, to read what follows the last message as this one will.
   std::int64_t lead_in_offset() const;
   bool holds_rows() const { return stream_ && stream_->holds_rows(); }
@@ -70,12 +73,17 @@ class MessageReader : public QuoteSource {
   void note_offset(std::int64_t offset);
   void start(std::string_view message);
   void restart();
+  bool guesses_price() const;
+  /// Throws Error if the last message, which gave no quote, would give one by itself.
+  void refuse_other_price() const;
   void account_for_rows(std::size_t quotes);
   void note_skipped(std::string_view why);
 
   std::string name_;
   ReadOptions options_;
   std::optional<QuoteStream> stream_;
+  /// The one that is being read, as it came and as lines.
+  std::string_view message_;
   std::string text_;
   /// Of the stream's first message, and its last.
   std::int64_t first_offset_ = 0;
@@ -84,6 +92,7 @@ class MessageReader : public QuoteSource {
   std::deque<Mark> marks_;
   bool is_json_ = false;
   bool has_quotes_ = false;
+  bool may_have_skipped_quote_ = false;
   bool trusts_flags_ = false;
   bool is_lead_in_ = false;
   std::optional<JsonShape> earlier_shape_;

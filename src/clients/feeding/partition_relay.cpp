@@ -108,6 +108,7 @@ void PartitionRelay::run(const std::stop_token& stop) {
   // One read follows the stop, so that the cursor passes the markers that have come by then.
   for (bool is_last = false; !is_last && !fault && !refusal_ && !feed_.has_ended();) {
     is_last = stop.stop_requested();
+    held_ = quotes_.size();
     try {
       partition_.read(std::bind_front(&PartitionRelay::take, this));
       if (earlier_end_ && partition_.position().next >= earlier_end_->position.next) {
@@ -118,6 +119,7 @@ void PartitionRelay::run(const std::stop_token& stop) {
     }
     try {
       if (!wait_for_others(stop)) break;
+      if (joint_.spread.must_read_on(number_)) continue;
     } catch (const Error&) {
       fault = std::current_exception();
       break;
@@ -174,7 +176,7 @@ bool PartitionRelay::take(std::int64_t offset, std::string_view value) {
   }
   holds_rows_ = reader_.holds_rows();
   if (!quotes.empty()) lead_in_ = std::max(lead_in_, reader_.lead_in_offset());
-  return quotes_.size() < kMaxBatchQuotes / 2;
+  return quotes_.size() - held_ < kMaxBatchQuotes / 2;
 }
 
 bool PartitionRelay::is_owed(std::uint64_t place) const {
@@ -198,7 +200,8 @@ void PartitionRelay::end_second_reading() {
 bool PartitionRelay::may_move() const {
   if (holds_rows_) return false;
   if (reader_.has_quotes()) return true;
-  return joint_.has_quotes && partition_.is_drained() && !reader_.has_rows();
+  return joint_.has_quotes && partition_.is_drained() && !reader_.has_rows() &&
+         !reader_.may_have_skipped_quote();
 }
 
 void PartitionRelay::send() {

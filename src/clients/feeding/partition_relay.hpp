@@ -113,6 +113,7 @@ class PartitionRelay {
   std::size_t symbols_ = 0;
 
   std::vector<Quote> quotes_;  ///< Those that are yet to be sent.
+  std::size_t held_ = 0;       ///< So many of them are from earlier reads.
   std::vector<Origin> origins_;
   std::uint64_t sent_count_ = 0;
   std::deque<Sent> sent_;

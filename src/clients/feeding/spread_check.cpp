@@ -12,6 +12,8 @@ namespace comove::feeding {
 namespace {
 
 constexpr Duration kCarriedFor = BestQuotes::kCarriedFor;
+/// Producers learn of a new partition within five minutes, by default.
+constexpr Duration kLongestMove = 10min;
 
 }  // namespace
 
@@ -29,6 +31,7 @@ void SpreadCheck::note(std::size_t partition, std::span<const JoinedRow> rows, b
   const auto holds_up = [](const Progress& one, const Progress& other) {
     return one.has_backlog && one.reached < other.reached;
   };
+  judge_overlap();
   bool releases = fault_.has_value();
   for (std::size_t number = 0; number < partitions_.size(); ++number) {
     Progress& other = partitions_[number];
@@ -49,6 +52,32 @@ bool SpreadCheck::wait_for_others(std::size_t partition, Duration patience) {
   return is_released;
 }
 
+bool SpreadCheck::must_read_on(std::size_t partition) {
+  const std::lock_guard lock(mutex_);
+  check();
+  return overlap_ && partitions_[partition].reached != UnixNanos::min();
+}
+
+void SpreadCheck::judge_overlap() {
+  if (!overlap_ || fault_) return;
+  const UnixNanos due = overlap_->due;
+  const auto is_past = [due](const Progress& one) { return one.reached >= due; };
+  const auto is_behind = [&](const Progress& one) { return one.has_backlog && !is_past(one); };
+  if (std::ranges::any_of(partitions_, is_behind)) return;
+  if (std::ranges::none_of(partitions_, is_past)) {
+    fault_ = fmt::format(
+        "{}, which cannot be joined; key the topic by symbol, or if it is moving, start again "
+        "once the topic has reached {}",
+        overlap_->what, in_utc(due));
+    return;
+  }
+  if (moves_.add()) {
+    spdlog::warn("{} while it moves, so its prices of that time are of only some", overlap_->what);
+  }
+  moved_by_ = due;
+  overlap_.reset();
+}
+
 void SpreadCheck::check() const {
   if (fault_) throw Error("{}", *fault_);
 }
@@ -58,6 +87,7 @@ void SpreadCheck::take(std::size_t partition, const JoinedRow& row) {
   if (symbol.stays.empty()) symbol.first_listing = row.listing;
   symbol.is_joined |= row.is_one_side || row.listing != symbol.first_listing;
   Stay& own = extend(symbol.stays, partition, row);
+  own.has_new_rows |= !row.is_old;
   if (!symbol.is_joined) return;
   for (Stay& other : symbol.stays) {
     if (other.partition == partition || fault_) continue;
@@ -97,11 +127,21 @@ void SpreadCheck::compare(const std::string& symbol, const Stay& earlier, Stay& 
         topic_, shown(symbol), earlier.partition, later.partition);
     return;
   }
+  // Earlier runs have dealt with all of the overlap.
+  if (later.is_accepted && !earlier.has_new_rows) return;
+  const Duration overlap = earlier.last - later.first;
+  const bool may_be_move = overlap <= kLongestMove;
+  const UnixNanos due = earlier.last + overlap;
+  if (may_be_move && takes_moves_ && due <= (overlap_ ? overlap_->due : moved_by_)) return;
+  std::string what = fmt::format("topic {}: {} has venues or sides in partitions {} and {}", topic_,
+                                 shown(symbol), earlier.partition, later.partition);
+  if (may_be_move && takes_moves_) {
+    overlap_ = Overlap{std::move(what), due};
+    return;
+  }
   fault_ = fmt::format(
-      "topic {}: {} has venues or sides in partitions {} and {}, which cannot be joined; key the "
-      "topic by symbol{}",
-      topic_, shown(symbol), earlier.partition, later.partition,
-      has_moved ? ", or give --skip-lost if it has moved for good, as to a new partition" : "");
+      "{}, which cannot be joined; key the topic by symbol{}", what,
+      may_be_move ? ", or give --skip-lost if it has moved for good, as to a new partition" : "");
 }
 
 }  // namespace comove::feeding

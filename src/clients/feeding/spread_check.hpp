@@ -12,6 +12,7 @@
 
 #include "base/time.hpp"
 #include "base/warning_tally.hpp"
+#include "files/read_report.hpp"
 
 namespace comove::feeding {
 
@@ -45,6 +46,10 @@ class SpreadCheck {
   /// quotes may not be stored. Throws like note().
   bool wait_for_others(std::size_t partition, Duration patience);
 
+  /// Whether its quotes must be held until later rows have shown that an overlap was a move. Throws
+  /// like note().
+  bool must_read_on(std::size_t partition);
+
  private:
   struct Progress {
     UnixNanos reached = UnixNanos::min();
@@ -58,6 +63,13 @@ class SpreadCheck {
     UnixNanos last;
     /// If it began with a move, that has been accepted.
     bool is_accepted = false;
+    bool has_new_rows = false;
+  };
+  /// A symbol is in two partitions while its producers move it one by one. That is told from a
+  /// spread symbol by the first partition's having no row of it for as long again.
+  struct Overlap {
+    std::string what;
+    UnixNanos due;
   };
   struct Symbol {
     std::string first_listing;
@@ -69,6 +81,7 @@ class SpreadCheck {
   void take(std::size_t partition, const JoinedRow& row);
   Stay& extend(std::vector<Stay>& stays, std::size_t partition, const JoinedRow& row) const;
   void compare(const std::string& symbol, const Stay& earlier, Stay& later);
+  void judge_overlap();
   void check() const;
 
   const std::string topic_;
@@ -78,6 +91,9 @@ class SpreadCheck {
   std::vector<Progress> partitions_;
   absl::flat_hash_map<std::string, Symbol> symbols_;
   std::optional<std::string> fault_;
+  /// Of those that are open, the one that is due last. All up to `moved_by_` were moves.
+  std::optional<Overlap> overlap_;
+  UnixNanos moved_by_ = UnixNanos::min();
   WarningTally moves_;
 };
 
