@@ -8,4 +8,8 @@
 
 **Tests.** `test_a_file_is_not_stored_again_hours_later` and the three after it, in `tests/e2e/test_overlapping_files.py`.
 
-**Cost.** About 60 bytes in a bookmark. A line that goes from local times in UTC to local times in a western zone within hours is asked once.
+**Cost.** About 60 bytes in a bookmark. A line that goes from local times in UTC to local times in a western zone within hours, for the same symbols, is asked once.
+
+**Found later,** by a second model. New York's file with `--zone` was refused after London's in UTC. Any change of zone now counts only if the input has the last one's first symbol, or else starts with the same row.
+And a Spark file that 0.8.0 had fed with a needless `--zone` was stored again, now that its times are read rightly. A bookmark with no first row is tried at that offset too.
+The tests are `test_one_line_may_carry_two_markets_in_turn` and the next. A bookmark of 0.8.0 still cannot show that an earlier file of a loop, or a wrong zone, is being corrected.

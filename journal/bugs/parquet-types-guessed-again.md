@@ -25,3 +25,6 @@ We first kept every dictionary undecoded, which made a file with a column of uni
 **Tests.** The tests from `test_no_cell_makes_a_file_pass_for_binary` on, in `tests/e2e/parquet_cases.py`.
 
 **Cost.** A user's column `ts` is now written out as a time and parsed again, as one of any other name always was: 25% more processor time. [The times](../same-quotes.md#cost).
+
+**What the fix broke.** A second model found that Databento's billionths, as floats under a dollar, were now read as hundreds of millions. Whole floats of seven to nine digits have both readings, so they need `--price-decimals`.
+An empty side no longer proves floats to be whole prices, since it is why pandas makes floats. `test_floats_that_may_be_billionths_are_asked_about` shows both.

@@ -10,3 +10,18 @@
 **Tests.** `tests/unit/files/partitions_test.cpp`.
 
 **Cost.** Folders with one symbol for the same time need a flag even if they are one series. An archive whose files all lie below a hidden folder must be unpacked.
+
+## What the fix broke
+
+A second model tested it, and 0.8.0 had read all of these rightly. Their tests are in the same file, and `test_a_folder_does_not_hide_a_column_that_changes`.
+
+| It showed | Cause | Now |
+|---|---|---|
+| Below `instrument=spot`, all files had the symbol `spot` | The key always beat the file's name | A name in capitals that differs stops the job. Other names are compared across files, as folders are, so one such file alone still gets the folder's symbol. |
+| `exchange=us` hid a column `venue`, and `symbol=BTC` a column `pair` | Folders ranked with the headings | A text file's own column comes first, unless it is a mere id. In Parquet they rank as in 0.8.0, and a hidden column that changes is asked about. |
+| Trades partitioned by exchange were refused | Any unread key counted as another series | Venues are one series unless their ranges of prices lie 2% apart. Passing over them would mix two currencies again. |
+| `000001_20260310.csv` and `GC=F_2026-03-10.csv` had no symbol | They passed for Hive's piece, and for a key | Hive's attempt is one digit, and the date is taken off first. |
+| A wide table below `symbol=SPY` was refused | The folder made it long | A table of tickers stays wide. |
+| A folder beside `metadata/x.metadata.json` was refused | It passed for Iceberg's | Above the input, only Iceberg's numbered names count. |
+
+We did not let the sample decide between a folder and a column: two files of one table could then name one symbol or venue differently.

@@ -208,11 +208,29 @@ def test_so_do_those_that_pandas_or_arrow_has_noted(dropped, tmp_path):
 
 
 @pytest.mark.parametrize("bid, wanted", [
-    (42_000.0, "42000"), (Decimal("15000000"), "15000000"), (42 * 10**9, "42"), (42e9, "42")])
+    (42_000.0, "42000"), (Decimal("150000"), "150000"), (42 * 10**9, "42"), (42e9, "42")])
 def test_only_what_can_be_no_price_is_in_billionths(bid, wanted, tmp_path):
     pq.write_table(pa.table({"ts_recv": [START], "symbol": ["A"], "bid_px_00": [bid],
                              "ask_px_00": [bid]}), tmp_path / "book")
     assert read(tmp_path / "book").split()[1] == f"{START},A,{wanted},{wanted}"
+
+
+@pytest.mark.parametrize("bid, decimals, wanted", [
+    (Decimal("15000000"), 0, "15000000"), (5e8, 9, "0.5")])
+def test_floats_that_may_be_billionths_are_asked_about(bid, decimals, wanted, tmp_path):
+    file = tmp_path / "book"
+    pq.write_table(pa.table({"ts_recv": [START, START + 1], "symbol": ["A", "B"],
+                             "bid_px_00": [bid, None], "ask_px_00": [bid, bid]}), file)
+    assert "--price-decimals 0 or 9" in comove("read", file, check=False).stderr
+    assert read(file, "--price-decimals", decimals).split()[1] == f"{START},A,{wanted},{wanted}"
+
+
+def test_a_folder_does_not_hide_a_column_that_changes(tmp_path):
+    (tmp_path / "symbol=BTC").mkdir()
+    file = tmp_path / "symbol=BTC/part-0.parquet"
+    pq.write_table(pa.table({"ts": [START] * 2, "pair": ["A", "B"], "price": [1, 2]}), file)
+    assert "give --symbol-column" in comove("read", file, check=False).stderr
+    assert read(file, "--symbol-column", "pair").split()[2] == f"{START},B,2,2"
 
 
 def test_only_what_comove_wrote_is_taken_for_its_own(tmp_path):

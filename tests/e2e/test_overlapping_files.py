@@ -1,5 +1,7 @@
 """Quotes that a line has carried are not stored again when they come in another shape."""
 
+import subprocess
+
 import pytest
 
 from support import LocalCluster, wait_for
@@ -77,11 +79,25 @@ def test_an_earlier_file_is_not_stored_again_with_its_zone(cluster, tmp_path, be
     assert stored(cluster) == 30
 
 
-def test_one_line_may_carry_two_markets_in_turn(cluster, tmp_path):
-    for symbol, zone in ("A", "Asia/Tokyo"), ("B", "Europe/London"):
+@pytest.mark.parametrize("flags", [(["--zone", "Asia/Tokyo"], ["--zone", "Europe/London"]),
+                                   ([], ["--zone", "America/New_York"])])
+def test_one_line_may_carry_two_markets_in_turn(cluster, tmp_path, flags):
+    for symbol, zone in zip("AB", flags):
         file = save(tmp_path, {"q.csv": local_rows(0, 10).replace(",A,", f",{symbol},")})
-        cluster.run("feed", file, "--zone", zone)
+        cluster.run("feed", file, *zone)
     assert stored(cluster) == 20
+
+
+def test_times_to_which_0_8_0_applied_a_needless_zone_are_not_stored_again(cluster, tmp_path):
+    """It read Spark's instants as local times, and its bookmark has no first row."""
+    flags = ["--zone", "Asia/Tokyo", "--line", "day"]
+    subprocess.run([cluster.binary, "feed", "-", "--follow", "--cluster", cluster.file, *flags],
+                   input=local_rows(0, 10), text=True, check=False)
+    cluster.run("retire", "day", "--cursor", f"file/3 {-2**63} {-2**63} 0 10 0 ed45128ec160d53d "
+                "44f83c96ebaa6ea1 c160d53d fce794116939ec13 0 0 0")
+    file = save(tmp_path, {"q.csv": local_rows(0, 10).replace(",A,", "Z,A,")})
+    done = cluster.run("feed", file, *flags, check=False)
+    assert "Nothing was sent" in done.stderr and stored(cluster) == 10
 
 
 def test_a_file_is_not_stored_again_months_later(cluster, tmp_path):

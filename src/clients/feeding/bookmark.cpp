@@ -137,9 +137,9 @@ Duration Bookmark::moved_by(const FirstRow& other, std::span<const std::string> 
   if (first_row->hash == other.hash) return other.time - first_row->time;
   if (first_row->clock == FirstRow::kOwnZone || other.clock == FirstRow::kOwnZone) return 0s;
   // Two zones may well be those of two markets, and an hour that of summer time.
+  if (std::ranges::count(symbols, first_row->symbol) == 0) return 0s;
   const Duration moved = first_row->offset - other.offset;
-  const bool is_corrected = moved > 1h && std::ranges::count(symbols, first_row->symbol) != 0;
-  return first_row->clock != other.clock || is_corrected ? moved : 0s;
+  return first_row->clock != other.clock || moved > 1h ? moved : 0s;
 }
 
 std::string to_cursor(const Bookmark& bookmark) {

@@ -409,14 +409,17 @@ void Pacer::refuse_if_moved(const Bookmark& stored) {
   if (!own || floor == UnixNanos::min()) return;
   Duration moved = stored.moved_by(*own, source_.symbols());
   if (!stored.first_row) {
-    open_keeper(stored.delay.value_or(0s) + own->offset);
-    if (keeper_.opens_as(stored)) moved = -own->offset;
+    // Release 0.8.0 was not given the zone, or it applied that to Spark's times, which need none.
+    const Duration shift = own->clock == FirstRow::kOwnZone ? own->offset : -own->offset;
+    open_keeper(stored.delay.value_or(0s) - shift);
+    if (keeper_.opens_as(stored)) moved = shift;
   }
   if (moved <= 0s || block_.front().time - moved > floor) return;
   withdraw();
   throw Error(
-      "the line has quotes up to {}, whose times were read with other flags, such as --zone. With "
-      "these flags they would reach {}, so this input's rows may be stored already. Nothing was "
+      "the line has quotes up to {}, whose times were read with other flags, such as --zone, or by "
+      "an earlier release. "
+      "As read now they would reach {}, so this input's rows may be stored already. Nothing was "
       "sent; --after {} sends what is newer, and --from-start sends all",
       to_text(floor), to_text(floor + moved), to_text(floor + moved));
 }

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/random.hpp"
 #include "fixture.hpp"
 
 namespace comove {
@@ -108,6 +109,28 @@ TEST_F(Copies, OneThatStopsWithinARowGivesThatRowOnceOrIsRefused) {
   write("days/a.csv", table(3).substr(0, table(3).size() - 2));
   EXPECT_THAT([&] { read(days); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("stops within a row")));
+}
+
+TEST_F(Copies, JsonWithRoundedTimesBesideItsCsvIsRefused) {
+  write("day/q.csv", "ts,symbol,price\n1739284200.0004,A,100\n1739284201.0004,A,101\n");
+  write("day/q.jsonl", R"({"ts":1739284200,"symbol":"A","price":100})"
+                       "\n"
+                       R"({"ts":1739284201,"symbol":"A","price":101})"
+                       "\n");
+  EXPECT_THAT(error_of(folder / "day"), testing::HasSubstr("one may be made from the other"));
+}
+
+TEST_F(Copies, ManyPiecesOfAShuffledTableAreNone) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    std::vector<std::string> pieces(200, "ts,symbol,price\n");
+    for (std::uint64_t row = 0; row < 3000; ++row) {
+      const std::uint64_t dice = mix(seed * 3000 + row + 1);
+      pieces[dice % 200] += fmt::format("{},F,10.0{}\n", 1'739'284'200 + row / 5, dice >> 63U);
+    }
+    for (std::size_t i = 0; i < pieces.size(); ++i)
+      write(fmt::format("t/part-{}.csv", i), pieces[i]);
+    EXPECT_EQ(read(folder / "t").size(), 3000) << seed;
+  }
 }
 
 TEST_F(Copies, LinesMayEndInCarriageReturns) {

@@ -124,16 +124,59 @@ TEST_F(Paths, FoldersOfTimesOrOfOtherSymbolsNeedNone) {
   EXPECT_EQ(read(folder / "table").size(), 9);
 }
 
+TEST_F(Paths, AKeyDoesNotHideTheSymbolsInNames) {
+  EXPECT_THAT(error_of(write("instrument=spot/BTCUSDT.csv", ticks(100))),
+              HasSubstr("and the file's name"));
+  write("small/instrument=spot/btc.csv", ticks(100));
+  write("small/instrument=spot/eth.csv", ticks(7));
+  EXPECT_THAT(error_of(folder / "small"), HasSubstr("their names differ"));
+  EXPECT_THAT(read(write("symbol=A/quotes.csv", ticks(100))), Each(HasSubstr(" A ")));
+  options.symbol_pattern = "([a-z]+).csv";
+  EXPECT_THAT(read(folder / "small"), testing::Contains("1739284200 eth 7 9"));
+}
+
+TEST_F(Paths, AKeyDoesNotHideTheFilesOwnColumn) {
+  EXPECT_THAT(read(write("symbol=BTC/exchange=us/q.csv",
+                         "ts,pair,mic,bid,ask\n1739284200,BTCUSD,N,100,103\n"
+                         "1739284201,BTCUSD,Q,99,102\n")),
+              testing::Contains("1739284201 BTCUSD 100 102"));
+  EXPECT_THAT(read(write("symbol=A/q.csv", "ts,instrument_id,price\n1739284200,7,100\n")),
+              ElementsAre("1739284200 A 100 100"));
+}
+
+TEST_F(Paths, AWideTableStaysWideBelowASymbol) {
+  EXPECT_THAT(read(write("symbol=SPY/members.csv", "ts,A,B\n1739284200,1,50\n")),
+              ElementsAre("1739284200 A 1 1", "1739284200 B 50 50"));
+}
+
+TEST_F(Paths, TradesOfVenuesAreOneSeriesUnlessTheirPricesLieApart) {
+  const auto trades = [](int price) {
+    return fmt::format("ts,symbol,price\n1739284200,A,{0}\n1739284202,A,{0}\n", price);
+  };
+  write("table/exchange=N/0.csv", trades(100));
+  write("table/exchange=Q/0.csv", trades(101));
+  EXPECT_EQ(read(folder / "table").size(), 4);
+  write("table/exchange=T/0.csv", trades(15'000));
+  EXPECT_THAT(error_of(folder / "table"), HasSubstr("their folders differ"));
+}
+
+TEST_F(Paths, OtherMetadataBesideAFolderIsNoLog) {
+  write("metadata/vendor.metadata.json", "{}");
+  EXPECT_EQ(read(write("days/A.csv", ticks(100)).parent_path()).size(), 3);
+}
+
 TEST(FileNames, NeitherAPieceNorAKeyIsASymbol) {
   for (const char* name :
        {"out/part-00000-8f2c1a70-aaaa-4bbb-8ccc-0123456789ab-c000.snappy.parquet", "part.3.parquet",
         "data_0.parquet", "00000001.parquet", "000001_0", "asset=XOM/2025-02-11.csv",
-        "d5c39a73a04e4561852d28f7a803bc01-0.parquet", "symbol=XOM.csv"}) {
+        "d5c39a73a04e4561852d28f7a803bc01-0.parquet", "symbol=XOM.csv", "date=2026-03-10.csv"}) {
     EXPECT_EQ(symbol_in_name(name), "") << name;
   }
   for (const auto& [name, symbol] : {std::pair{"EURUSD=X/2025-02-11.csv", "EURUSD=X"},
                                      {"GC=F.csv", "GC=F"},
                                      {"EUR=.csv", "EUR="},
+                                     {"GC=F_2026-03-10.csv", "GC=F"},
+                                     {"005930_20260310.csv", "005930"},
                                      {"000001.csv", "000001"},
                                      {"XOM.jsonl.gz", "XOM"}}) {
     EXPECT_EQ(symbol_in_name(name), symbol);

@@ -30,7 +30,11 @@ void refuse_managed_table_above(const fs::path& top) {
       if (fs::exists(folder / log, unreadable)) refuse_managed_table(folder / log);
     }
     for (const auto& file : fs::directory_iterator{folder / "metadata", unreadable}) {
-      refuse_managed_table(file.path());
+      // Iceberg numbers them, as v1 or 00001.
+      const std::string name = file.path().filename();
+      if (name.find_first_of("0123456789") == (name[0] == 'v' ? 1U : 0U)) {
+        refuse_managed_table(file.path());
+      }
     }
   }
 }

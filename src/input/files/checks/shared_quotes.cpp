@@ -1,6 +1,7 @@
 #include "files/checks/shared_quotes.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <functional>
 
 #include "base/random.hpp"
@@ -52,8 +53,8 @@ std::vector<std::uint64_t> hash_quotes(const Batch& batch) {
 void SharedQuotes::add(const Layout& layout, const Batch& batch) {
   if (!layout.is_member) return;
   if (files_.empty() || files_.back().number != layout.number) {
-    files_.push_back(
-        {layout.number, layout.file, layout.is_parquet, layout.kind <= RowKind::kTickOrBar});
+    const Form form = layout.is_parquet ? kParquet : layout.row_lines ? kJson : kCsv;
+    files_.push_back({layout.number, layout.file, form, layout.kind <= RowKind::kTickOrBar});
   }
   File& file = files_.back();
   for (const auto* splits : {&batch.splits, &batch.split_rows}) {
@@ -112,10 +113,17 @@ void SharedQuotes::check_overlaps() {
     sample = end;
   }
   for (std::vector<UnixNanos>& own : times) std::ranges::sort(own);
-  const std::size_t least = limit_ == kNoLimit ? kLeastShared : kLeastSharedInSample;
+  const auto is_stretch = [&](const auto& entry) {
+    const auto& [pair, shared] = entry;
+    return shared.first < shared.last &&
+           (shared.fill(times[pair.first]) || shared.fill(times[pair.second]));
+  };
+  // The more pairs share quotes by chance, the longer is the longest stretch that chance gives.
+  const std::size_t by_chance = std::erase_if(pairs, std::not_fn(is_stretch));
+  const std::size_t least = std::max(kLeastShared + std::bit_width(by_chance) / 2,
+                                     limit_ == kNoLimit ? 0 : kLeastSharedInSample);
   for (const auto& [pair, shared] : pairs) {
-    if (shared.samples >= least && shared.first < shared.last &&
-        (shared.fill(times[pair.first]) || shared.fill(times[pair.second]))) {
+    if (shared.samples >= least) {
       throw Error("{} and {}: both have the same quotes from about {} to {}; {}",
                   files_[pair.first].name, files_[pair.second].name, in_utc(shared.first),
                   in_utc(shared.last), kRemedy);
@@ -126,14 +134,12 @@ void SharedQuotes::check_overlaps() {
 
 /// A conversion may round the times or the prices, or join the venues.
 void SharedQuotes::check_names() const {
-  if (std::ranges::none_of(files_, &File::is_parquet) ||
-      std::ranges::all_of(files_, &File::is_parquet))
-    return;
+  if (std::ranges::count(files_, files_[0].form, &File::form) == std::ssize(files_)) return;
   std::map<std::string, const File*> stems;
   for (const File& file : files_) {
     const File& other = *stems.try_emplace(without_extensions(file.name), &file).first->second;
-    if (other.is_parquet != file.is_parquet && (file.has_ticks || other.has_ticks) &&
-        other.first < file.last && file.first < other.last) {
+    if (other.form != file.form && (file.has_ticks || other.has_ticks) && other.first < file.last &&
+        file.first < other.last) {
       throw Error("{} and {}: cover the same time, so one may be made from the other; {}",
                   other.name, file.name, kRemedy);
     }

@@ -40,10 +40,12 @@ class SharedQuotes {
  private:
   static constexpr std::uint64_t kNoLimit = ~std::uint64_t{0};
 
+  enum Form : std::uint8_t { kCsv, kJson, kParquet };
+
   struct File {
     std::uint64_t number = 0;
     std::string name;
-    bool is_parquet = false;
+    Form form = kCsv;
     bool has_ticks = false;
     std::uint64_t quotes = 0;
     /// Of all its quotes and splits, in any order.

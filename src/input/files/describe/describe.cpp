@@ -7,10 +7,12 @@
 #include <set>
 
 #include "base/error.hpp"
+#include "files/checks/mixed_folders.hpp"
 #include "files/describe/order_book.hpp"
 #include "files/describe/time_layout.hpp"
 #include "files/describe/wide_table.hpp"
 #include "files/read/columns.hpp"
+#include "files/read/file_name.hpp"
 
 namespace comove {
 namespace {
@@ -147,22 +149,25 @@ void prove_price_style(Schema& schema, const Layout& layout, const Header& heade
   if (schema.price_decimals || (!has_key(header, "bidpx00") && !has_key(header, "publisherid")))
     return;
   // Databento has one header for both its prices in billionths and its "pretty" ones, which may be
-  // whole. As billionths, these would be under a thousandth. Floats are, only if no price is so
-  // big.
+  // whole. As billionths, short ones would be under a thousandth. Floats may be either kind.
   const Layout::Series& series = layout.series[0];
   const bool are_floats =
       header.types && std::ranges::count(header.types->fractional, header.headings[series.bid]) > 0;
   const auto any_price = [&](const auto& test) {
     return header.any_in(series.bid, test) || header.any_in(series.ask, test);
   };
-  const auto is_pretty = [](std::string_view price) {
-    return price.empty() || price.find_first_of(".,") != price.npos;
+  const auto is_pretty = [&](std::string_view price) {
+    return (price.empty() && !are_floats) || price.find_first_of(".,") != price.npos;
   };
-  const auto is_large = [&](std::string_view price) { return price.size() > (are_floats ? 9 : 6); };
+  const auto has_over = [&](std::size_t digits) {
+    return any_price([digits](std::string_view price) { return price.size() > digits; });
+  };
   const auto is_stated = [](std::string_view price) { return price != "0"; };
-  if (!any_price(is_pretty) && (any_price(is_large) || (!are_floats && !any_price(is_stated)))) {
-    schema.price_decimals = 9;
+  if (any_price(is_pretty) || (!has_over(6) && (are_floats || any_price(is_stated)))) return;
+  if (are_floats && !has_over(9)) {
+    throw Error("the prices may be millions, or billionths; give --price-decimals 0 or 9");
   }
+  schema.price_decimals = 9;
 }
 
 /// Whether a price has an apostrophe that can only mark thousands.
@@ -242,12 +247,53 @@ void refuse_rows_of_times(const Header& header) {
       "other headings were joined, and belong in a folder");
 }
 
+/// Whether a folder whose key is among `usual` is read, if the file may have such a column under
+/// another heading. Parquet's folders were columns of its table, and so rank with the others.
+bool is_first_of_its_kind(const Partition& folder, const Header& header, Keys usual,
+                          std::string_view flag, bool is_flag_given) {
+  const std::string key = heading_key(folder.key);
+  if (!is_among(key, {usual})) return false;
+  if (is_flag_given || std::ranges::count(header.keys, key) != 0) return true;
+  Row own{header.keys.begin(), header.keys.end() - std::ssize(header.path_cells)};
+  for (const char* mere_id : {"instrumentid", "isin", "s"}) std::ranges::replace(own, mere_id, "");
+  const FoundColumn column = find_heading(own, usual);
+  if (!column) return true;
+  if (!header.types || find_heading(Row{own[*column], key}, usual) == 0) return false;
+  const auto differs = [&](const std::string& cell) { return cell != header.sample[0][*column]; };
+  if (!header.any_in(*column, differs)) return true;
+  throw Error("the column {0} changes within the folder {1}; give {2} {0} or {3}",
+              shown(header.headings[*column]), shown(folder.key + '=' + folder.value), flag,
+              shown(folder.key));
+}
+
+/// A folder such as instrument=spot may hold files that are named for their symbols. A name in
+/// capitals shows that by itself. Others are compared across files, as folders are.
+void doubt_folders_symbol(Layout& layout, const Header& header, const ReadOptions& given) {
+  if (!layout.symbol || *layout.symbol < layout.width() || !given.symbol_column.empty()) return;
+  const std::string name = symbol_in_name(layout.file);
+  const std::string& value = header.path_cells[*layout.symbol - layout.width()];
+  const bool is_count = name.size() < 4 && leading_digits(name) == name.size();
+  if (is_count || heading_key(name) == heading_key(value)) return;
+  if (absl::ascii_isupper(name[0]) && std::ranges::none_of(name, absl::ascii_islower)) {
+    throw Error("the folder gives the symbol {}, and the file's name {}; {}", shown(value),
+                shown(name), kFolderOrName);
+  }
+  layout.unread_folders.push_back({.value = name});
+}
+
+bool is_table_of_tickers(const Header& header, const ReadOptions& given) {
+  return header.headings.size() > 2 &&
+         std::all_of(header.headings.begin() + 1, header.headings.end(), could_be_ticker) &&
+         choose_shape(header, given) == Shape::kWide;
+}
+
 /// Adds a column for each folder above the file that a flag names, or that a long table would read.
 /// A file may have that column already. Returns the other folders, but for those of times.
 std::vector<Partition> add_folders(Header& header, std::string_view file,
                                    const ReadOptions& given) {
   std::vector<Partition> folders = partitions_of(file);
-  const bool is_open = !given.is_saved && header.fields.empty() && given.shape != Shape::kWide;
+  const bool is_open = !given.is_saved && header.fields.empty() && given.shape != Shape::kWide &&
+                       (folders.empty() || !is_table_of_tickers(header, given));
   const auto add_if = [&](const auto& is_read) {
     std::erase_if(folders, [&](const Partition& folder) {
       const auto is_same = [&](const std::string& heading) { return folder.is_headed(heading); };
@@ -261,16 +307,20 @@ std::vector<Partition> add_folders(Header& header, std::string_view file,
       return true;
     });
   };
+  const bool has_symbol = !(given.symbol + given.symbol_column + given.symbol_pattern).empty();
   add_if([&](const Partition& folder, const std::string& key) {
     return folder.is_named_in(given) || is_among(key, {headings::kSuffix}) ||
-           (is_open && is_among(key, {headings::kSymbol}));
+           (is_open &&
+            is_first_of_its_kind(folder, header, headings::kSymbol, "--symbol-column", has_symbol));
   });
   // A venue is read only beside a bid and an ask.
   const bool has_sides = given.price_column.empty() &&
                          (!given.bid_column.empty() || find_heading(header.keys, headings::kBid));
-  add_if([&](const Partition& /*folder*/, const std::string& key) {
+  add_if([&](const Partition& folder, const std::string& key) {
     return is_open && has_sides && is_among(key, {headings::kVenue}) &&
-           find_origin(header) != Origin::kLog && choose_shape(header, given) == Shape::kLong;
+           find_origin(header) != Origin::kLog && choose_shape(header, given) == Shape::kLong &&
+           is_first_of_its_kind(folder, header, headings::kVenue, "--venue-column",
+                                !given.venue_column.empty());
   });
   if (given.venue_column == "none") {
     std::erase_if(folders, [](const Partition& folder) {
@@ -381,6 +431,7 @@ Layout describe_table(std::string_view file, bool is_member, Header& header,
   times.choose_checks(layout);
   layout.price_style.doubts_apostrophes = !options.decimal_mark && !has_thousands(layout, header);
   if (options.repeats == RepeatRule::kAsk) layout.unread_folders = std::move(folders);
+  doubt_folders_symbol(layout, header, options);
   if (!options.is_saved && !options.is_followed) list_unproven(layout, header, options);
   if (layout.is_wide) {
     refuse_unread_prices(layout, header);

@@ -423,10 +423,10 @@ class BatchParser {
              batch_.listings[index(quote.symbol)].key, quote.bid.nanos, quote.ask.nanos)) {
       row.hash = mix(row.hash + byte);
     }
-    if (layout_.calendar || times_.written_offset()) return row;
     const std::optional<absl::TimeZone>& zone = layout_.time_style.zone;
-    row.clock = zone ? FirstRow::kGivenZone : FirstRow::kAssumedUtc;
     if (zone) row.offset = zone->At(absl::FromUnixNanos(count(quote.time))).offset * 1s;
+    if (layout_.calendar || times_.written_offset()) return row;
+    row.clock = zone ? FirstRow::kGivenZone : FirstRow::kAssumedUtc;
     return row;
   }
 

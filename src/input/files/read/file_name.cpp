@@ -51,13 +51,15 @@ std::string symbol_in_name(std::string_view file) {
   // Spark, Hive, Dask, DuckDB, Arrow, Polars and others number the pieces of a table, or draw
   // names.
   static const std::regex kPiece{
-      R"((?:part|chunk|shard)[-._]?\d+(?:[-._].*)?|data_\d{1,3}|0+|0000[0-9a-f]{4}|0\d{5}_\d+.*|)"
+      R"((?:part|chunk|shard)[-._]?\d+(?:[-._].*)?|data_\d{1,3}|0+|0000[0-9a-f]{4}|0\d{5}_\d(?:[._].*)?|)"
       R"(.*[0-9a-f]{8}(?:-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*)"};
-  if (is_partition(name) || std::regex_match(name, kPiece)) return "";
+  if (std::regex_match(name, kPiece)) return "";
   if (slash != file.npos && slash != 0 && std::regex_match(name, kOnlyDate)) {
     return symbol_in_name(tail_of(file.substr(0, slash)));
   }
-  return std::regex_replace(name, kPeriod, "");
+  const std::string symbol = std::regex_replace(name, kPeriod, "");
+  // Of date=2026-03-10, the period was the whole value.
+  return is_partition(symbol.ends_with('=') ? symbol + 'X' : symbol) ? "" : symbol;
 }
 
 std::string find_in_path(std::string_view file, std::string_view flag,
