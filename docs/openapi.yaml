@@ -1447,7 +1447,7 @@ components:
         ended: { $ref: "#/components/schemas/Version" }
         burst: { type: integer }
         together: { type: object, additionalProperties: { type: integer } }
-        worst: { type: object, description: The burst's alert with the largest figure. }
+        worst: { type: object, description: "The burst's alert with the largest figure, of those that last if any does." }
     Alerts:
       type: object
       properties:

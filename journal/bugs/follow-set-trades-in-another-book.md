@@ -17,3 +17,5 @@ So a label is taken for a name only if its marks do no more than part words, as 
 
 **A second try.** A tester (a model) broke the first fix. `Tech'` or `(Tech)` in a file's first line still took the book, and then shut out every line of the real `Tech`.
 Marks at a label's ends no longer pass for partings, and a book's own name always wins: the other label's waiting trades are then dropped.
+
+A third tester (a model) found that `Tech’` and `Tech＋` still passed, since the marks were looked for before the label was turned into ASCII. They are now looked for afterwards.

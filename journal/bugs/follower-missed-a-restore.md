@@ -7,3 +7,6 @@
 **Fix.** [The log's identity](../followers-and-the-logs-identity.md) decides, and is read with each page.
 
 **Cost.** One more request for each page. **Test.** `python/tests/test_places_of_followers.py`.
+
+**A regression.** A tester (a model) held a follower up from before a backup until after the restore. An old result in its queue led to the check, which stored the new log's identity, and the queued void results then passed unchecked.
+A stream now starts again whenever the identity has changed. The test is `test_results_that_were_queued_through_a_restore_are_not_kept`.

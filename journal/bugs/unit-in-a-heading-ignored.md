@@ -7,3 +7,5 @@
 **Fix.** [What is not known to be harmless](../two-readers-of-positions.md) is refused, and asked about on the screen.
 
 **Cost.** Reading 10 rows took 23 and 28 ms against 24, and 100,000 rows 858 and 887 against 827. **Test.** `tests/browser/test_one_reading.py`.
+
+**More cases,** found by a tester (a model): a unit in a footnote or as the currency `kEUR`, in both readers, and `USD mln`, GBX beside a base currency and a constant `Ccy Rate` on the screen. Each is now refused or asked about, and is in `tests/browser/test_one_reading.py`.

@@ -31,11 +31,12 @@ def follow(cluster, lines):
 
 @pytest.mark.parametrize("lines", [
     "Tech-EU,AAPL,1\nTech-EU+,AAPL,-5\n",
+    "Tech-EU＋,KO,-5\nTech-EU&,KO,-5\nTech (EU),AAPL,1\n",
     "Tech (EU)+,AAPL,-5\nTech (EU),AAPL,1\n",
     "Tech (EU),AAPL,1\nTech/EU,AAPL,-5\n",
     "Tech-EU,AAPL,1\nTech (EU),AAPL,-5\n",
     "Tech (EU),KO,-5\nTech-EU,AAPL,1\nTech (EU),AAPL,-5\n",
-    "Tech-EU',KO,-5\n(Tech-EU),KO,-5\nTech-EU&,KO,-5\nTech-EU,AAPL,1\n",
+    "Tech-EU',KO,-5\n(Tech-EU),KO,-5\nTech-EU’,KO,-5\nTech-EU,AAPL,1\n",
 ])
 def test_a_label_that_may_mean_another_book_is_named_and_left_out(cluster, tmp_path, lines):
     put(cluster, "Tech-EU")

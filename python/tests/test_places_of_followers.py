@@ -101,6 +101,49 @@ def test_a_restore_is_told_though_the_backup_lacks_the_view(cluster, client):
     assert (notice["type"], notice["after"]) == ("restored", START + 25)
 
 
+FOLLOW = """
+import json, sys, comove
+for each in comove.follow(sys.argv[1], after=int(sys.argv[2]), position=sys.argv[3]):
+    fields = {key: getattr(each, key, None) for key in ("version", "digest", "after")}
+    print(json.dumps({"type": type(each).__name__.lower(), **fields}), flush=True)
+"""
+
+
+@CLIENTS
+def test_results_that_were_queued_through_a_restore_are_not_kept(cluster, client):
+    def kept():
+        digests = {}
+        for each in json_lines(output.read_text().rpartition("\n")[0]):
+            if each["type"] == "result":
+                digests[each["version"]] = each["digest"]
+            elif each["type"] == "restored":
+                digests = {key: digests[key] for key in digests if key <= each["after"]}
+        return digests
+
+    store(cluster, range(20))
+    leader = back_up(cluster)
+    output, file = cluster.folder / "output", cluster.folder / "position"
+    command = {"python": [sys.executable, "-c", FOLLOW, cluster.file, START, file],
+               "watch": [cluster.binary, "watch", "--json", "--cluster", cluster.file,
+                         "--after", START, "--position", file]}[client]
+    environment = os.environ | {"PYTHONPATH": os.path.dirname(comove.__path__[0])}
+    with output.open("w") as out, subprocess.Popen(list(map(str, command)), stdout=out,
+                                                   env=environment) as follower:
+        try:
+            wait_for(lambda: START + 20 in kept() and "stale" in output.read_text().split("\n")[-2])
+            follower.send_signal(signal.SIGSTOP)
+            store(cluster, range(20, 30))
+            wait_for(lambda: cluster.node("publisher-1")["version"] == START + 30)
+            put_back(cluster, leader)
+            store(cluster, range(20, 40), "ABCD")
+            follower.send_signal(signal.SIGCONT)
+            wait_for(lambda: START + 40 in kept())
+        finally:
+            follower.kill()
+    stored = json.loads(cluster.get(f"/v1/results?from={START + 1}&to={START + 40}")[1])["results"]
+    assert kept() == {each["version"]: each["digest"] for each in stored}
+
+
 @CLIENTS
 def test_years_without_quotes_are_passed_at_once(cluster, client):
     store(cluster, range(100))

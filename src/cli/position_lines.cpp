@@ -10,6 +10,7 @@
 #include "cli/collection.hpp"
 #include "cli/growing_lines.hpp"
 #include "cli/positions_table.hpp"
+#include "cli/saved_text.hpp"
 #include "files/bytes/csv.hpp"
 #include "files/lists/cell_looks.hpp"
 #include "files/lists/loose_csv.hpp"
@@ -61,7 +62,7 @@ void PositionLineParser::find_book(const std::string& label, PositionLine& line)
   line.book = is_name ? label : name_for(label);
   if (!is_name) {
     path_of("book", line.book);
-    if (!only_parts_words(label)) {
+    if (!only_parts_words(in_ascii(label))) {
       throw Error("there is no book {}; if that is {}, write it so", shown(label), line.book);
     }
   }

@@ -69,6 +69,13 @@ bool names_unit(const std::string& text) {
   return mentions(text, kUnits) || std::regex_search(text, joined);
 }
 
+bool is_weight(const std::string& heading) {
+  static const std::regex weight{
+      R"(weight|allocation|(%|pct|percent).*(nav|aum|portfolio|fund|assets)|exposure *\(?%)",
+      std::regex::icase};
+  return std::regex_search(heading, weight);
+}
+
 /// Whether its brackets hold more than a currency. Nobody can list all that may stand for a unit.
 bool has_strange_remark(const std::string& heading) {
   const std::size_t start = std::min(heading.find_first_of("(["), heading.size());
@@ -213,13 +220,17 @@ class Reader {
         std::ranges::count(row.cells, table_.headings[amounts_[0]]) > 0) {
       throw Error("line {} starts another table; save each by itself", row.line);
     }
-    if (looks_like_ticker(symbol) || is_kept(row)) return false;
     const bool is_remark = row.at(amounts_[0]).empty();
+    if (!is_remark) footnotes_.clear();
+    if (looks_like_ticker(symbol) || is_kept(row)) return false;
     const std::string text = absl::StrJoin(row.cells, " ");
     if (!is_remark && !is_named_total(row) && !mentions(symbol.empty() ? text : symbol, " cash ")) {
       return false;
     }
-    if (is_remark) remarks_ += text + " ";
+    if (is_remark) {
+      remarks_ += text + " ";
+      footnotes_ += text + " ";
+    }
     spdlog::warn("left out line {}: {}", row.line, trimmed(text));
     return true;
   }
@@ -250,6 +261,7 @@ class Reader {
       throw Error("\"{}\" may name a unit; give --scale, such as 1, 1000 or 0.01", text);
     };
     if (names_unit(table_.titles)) refuse(trimmed(table_.titles));
+    if (names_unit(footnotes_)) refuse(trimmed(footnotes_));
     for (const std::size_t at : amounts_) {
       if (names_unit(table_.headings[at]) || has_strange_remark(table_.headings[at])) {
         refuse(table_.headings[at]);
@@ -258,8 +270,10 @@ class Reader {
     if (mentions(table_.headings[amounts_.back()], kOneCurrency)) return;
     for (std::size_t at = 0; at < table_.headings.size(); ++at) {
       if (!mentions(table_.headings[at], kCurrencies)) continue;
-      for (const Row& row : rows_) {
-        if (is_among(kMinorCurrencies, row.at(at))) refuse(row.at(at));
+      std::set<std::string> codes;
+      for (const Row& row : rows_) codes.insert(row.at(at));
+      for (const std::string& code : codes) {
+        if (is_among(kMinorCurrencies, code) || names_unit(code)) refuse(code);
       }
     }
   }
@@ -330,13 +344,14 @@ class Reader {
   bool marks_short(const Row& row, std::size_t at) const {
     if (at == table_.symbol || at == table_.book || std::ranges::count(amounts_, at) > 0)
       return false;
-    const std::string cell = absl::AsciiStrToLower(row.at(at));
+    const std::string cell = absl::StrReplaceAll(absl::AsciiStrToLower(row.at(at)), {{"%", ""}});
     const double number = Amount{cell}.value('.').value_or(Amount{cell}.value(',').value_or(0));
     const std::string heading = absl::StrJoin(words_of(table_.headings[at]), "");
     const bool is_of_shorts =
         absl::StrContains(heading, "short") && !absl::StrContains(heading, "term");
     return is_among(kShortWords, cell) ||
-           (number < 0 && is_headed(table_.headings[at], kQuantities)) ||
+           (number < 0 &&
+            (is_headed(table_.headings[at], kQuantities) || is_weight(table_.headings[at]))) ||
            (is_of_shorts && (number != 0 || is_among(" y yes true x ", cell)));
   }
 
@@ -357,14 +372,23 @@ class Reader {
           "a line between the rows speaks of shorts; make their values negative, and give "
           "--side-column none");
     }
+    // A negative row of fees, say, does not show that the stocks have their signs.
+    const auto is_stock = [this](const Row& row) {
+      return looks_like_ticker(row.at(table_.symbol));
+    };
+    const bool has_tickers = std::ranges::any_of(rows_, is_stock);
+    const auto is_short = [&](const Row& row) {
+      return row.value < 0 && (!has_tickers || is_stock(row));
+    };
     const std::size_t used = amounts_.size() + (table_.book == kNone ? 1 : 2);
     if ((table_.headings.size() <= used && remarks_.empty() &&
          !mentions(table_.titles, " short shorts ")) ||
-        std::ranges::any_of(rows_, [](const Row& row) { return row.value < 0; })) {
+        std::ranges::any_of(rows_, is_short)) {
       return;
     }
     throw Error(
-        "no value is negative; name the column that marks shorts with --side-column, or give "
+        "no stock's value is negative; name the column that marks shorts with --side-column, or "
+        "give "
         "--side-column none if all are long");
   }
 
@@ -476,8 +500,9 @@ class Reader {
   std::vector<Row> rows_;
   std::vector<Choice> skipped_;
   std::vector<Choice> kept_;
-  /// The lines with no amount.
+  /// The lines with no amount, and those of them that are below all others.
   std::string remarks_;
+  std::string footnotes_;
   std::size_t side_ = kNone;
   /// The value is a quantity times a price, and the user has not said so.
   bool is_product_assumed_ = false;

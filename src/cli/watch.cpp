@@ -161,15 +161,21 @@ class Watcher {
     return range.is_ok() || !range.may_pass;
   }
 
-  /// Whether the view's results are known to stand. It tells of those that are void.
+  /// Whether the view's results and its stream are known to stand. It tells of void results.
   bool check(const std::string& view) {
     if (streams_.at(view).restart) return false;
     const std::string& name = streams_.at(view).client->view();
     // It is read first, so that a restore during the check is not taken for checked.
     if (!read_log(name)) return false;
+    const std::string stood_in = position_->trail(view).log();
     const ResultTrail::Verdict verdict = position_->trail(view).check(*publishers_, name, log_);
-    if (!verdict.void_after) return verdict.is_known;
-    show_restored(view, *verdict.void_after);
+    if (!verdict.is_known) return false;
+    if (verdict.void_after) {
+      show_restored(view, *verdict.void_after);
+    } else if (stood_in.empty() || log_.empty() || stood_in == log_) {
+      return true;
+    }
+    // What the stream has queued may be of the former log.
     restart(view);
     return false;
   }

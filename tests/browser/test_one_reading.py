@@ -10,6 +10,8 @@ from support import comove
 SAVED = Path(__file__).parents[2] / "web/test/books"
 SECTIONS = "Ticker,Market Value\nLong positions,\nXOM,1250\n{}Short positions,\n{}"
 WEIGHTS = "Ticker,Name,Market Value,% of NAV\nXOM,Exxon,1250,4.9%\nCVX,Chevron,510,{}2.0%\n"
+BORROWED = "Ticker,Market Value\nOwned,\nXOM,1250\n{}Borrowed,\n{}Cash,-12\n"
+FEES = "Accrued fees,,-12,-0.1%\n"
 SHARES = "XOM,100,450\nCVX,-200,2800\n"
 CONTRACTS = "XOM,10,5000,50\nCVX,-20,70,1000\n"
 UNITS = [
@@ -19,7 +21,11 @@ UNITS = [
     *(f"Symbol,Quantity,Price,{factor}\n{CONTRACTS}"
       for factor in ("Contract Multiplier", "Point Value", "CSize", "Faktor", "Rate to book")),
     *(f"Symbol,Quantity,Price,Currency\n{SHARES}".replace("0\n", f"0,{code}\n")
-      for code in ("GBX", "GBp", "ZAc")),
+      for code in ("GBX", "GBp", "ZAc", "kEUR")),
+    f"Symbol,Quantity,Price,Currency,Base Currency\n{SHARES}".replace("0\n", "0,GBX,GBP\n"),
+    f"Symbol,Quantity,Price,Ccy Rate\n{SHARES}".replace("0\n", "0,0.0067\n"),
+    "USD mln\nSymbol,Value\nXOM,12.5\nCVX,-8\n",
+    "Symbol,Value\nXOM,12.5\nCVX,-8\nAll values in USD thousands\n",
 ]
 PLAIN = [
     f"Symbol,Quantity,Price (USD)\n{SHARES}",
@@ -51,6 +57,9 @@ def offer_signed(page, text):
     (SECTIONS.format("CVX,510\n", ""), SECTIONS.format("", "CVX,510\n")),
     (WEIGHTS.format(""), WEIGHTS.format("-")),
     (WEIGHTS.format(""), WEIGHTS.format("~")),
+    (BORROWED.format("CVX,510\n", ""), BORROWED.format("", "CVX,510\n")),
+    (WEIGHTS.format("") + FEES, WEIGHTS.format("-") + FEES),
+    (WEIGHTS.format("") + FEES, WEIGHTS.format("~") + FEES),
 ])
 def test_a_confirmation_covers_no_file_that_may_hide_shorts(
         page, market, tmp_path, monday, tuesday):

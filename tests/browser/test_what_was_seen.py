@@ -116,6 +116,35 @@ def test_a_burst_is_headed_by_its_worst_and_a_snooze_undoes_no_acknowledgement(p
     assert wait_for(lambda: books_in(cluster, rule, "snoozed")) == old - {"old-0"} | {"mild"}
 
 
+def test_a_bursts_row_tells_of_one_alert_throughout(page, cluster):
+    rule, _ = open_burst(page, cluster, 2)
+    alert(cluster, rule, ["mild"], others=900)
+    put(cluster, "books/mild", {"positions": {"KO": 1}})
+    wait_for(lambda: not get(cluster, f"/v1/inbox?rule={rule}&book=mild&kind=share")[
+        "alerts"][0]["lasts"], 120)
+    page.click("#inbox-grouped")
+    page.click("#inbox-grouped")
+    page.await_text("#inbox .burst", "3 alerts")
+    assert "100.0%" in page.text("#inbox li .text") and page.text("#inbox li .end") == "lasts"
+
+
+def test_an_alert_that_reopens_under_the_pointer_is_not_acknowledged(page, cluster):
+    rule, _ = open_burst(page, cluster, 2)
+
+    def mark(state):
+        body = {"state": state, "through": 2**53}
+        assert ask(cluster, "PATCH", f"/v1/inbox?rule={rule}&book=old-0", body)[0] == 200
+
+    mark("acknowledged")
+    page.point_at("#inbox h2")
+    page.await_text("#inbox .summary", "1 alert here")
+    page.point_at("#inbox li")
+    mark("open")
+    wait_for(lambda: page.run("return !document.querySelector('#inbox-fresh').hidden"))
+    page.click("#inbox-all .acknowledge")
+    assert wait_for(lambda: books_in(cluster, rule, "acknowledged")) == {"old-1"}
+
+
 def test_a_row_that_is_shown_as_left_out_is_never_saved_unasked(page, cluster):
     page.open(cluster)
     page.offer_positions("Ticker,Market Value\nXOM,1250\nCVX,-510\n,\nNAV,25000\n")

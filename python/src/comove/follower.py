@@ -80,7 +80,10 @@ def _until_restored(
                 yield Restored(after)
                 saved.rewind(after)
                 return
-            saved.log, is_in_doubt = log_now, isinstance(message, Stale)
+            stood_in, saved.log = saved.log, log_now
+            if stood_in and log_now and stood_in != log_now:
+                return  # What the stream has queued may be of the former log.
+            is_in_doubt = isinstance(message, Stale)
         if isinstance(message, Stale):
             if saved and saved.version is None:
                 # Whatever comes next is to be recorded.

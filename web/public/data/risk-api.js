@@ -39,7 +39,7 @@
  *   book?: string, group?: number, other_groups?: number[], value?: number, usual_days?: number,
  *   state: string, until?: number, lasts: boolean, ended?: number, burst: number,
  *   together?: {count: number, open: number, books: number, from: number},
- *   worst?: {text: string, value?: number}}} RuleAlert
+ *   worst?: RuleAlert}} RuleAlert
  */
 
 /**

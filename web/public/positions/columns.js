@@ -1,6 +1,6 @@
 // The parts that a sheet's columns play. Plain headings give a proposal, and the user decides.
 
-import { MINOR_CURRENCY, PRICES, SYMBOLS, isAside, unitsIn } from "./headings.js";
+import { MINOR_CURRENCY, PRICES, SYMBOLS, isAside, speaksOfUnit, unitsIn } from "./headings.js";
 import { currencyOf, isAmbiguous, isNumber, markOf, parseNumber, signOf } from "./numbers.js";
 
 /** @import { Heading, Kind } from "./headings.js" */
@@ -35,7 +35,7 @@ export const [LABELS, SYMBOLS_TOO] = [0, 1];
 export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
 
 export const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
-const WEIGHT = /weight|(%|pct|percent) *(of )?(nav|aum|portfolio|fund)/i;
+const WEIGHT = /weight|allocation|(%|pct|percent).*(nav|aum|portfolio|fund|assets)|exposure *\(?%/i;
 
 /**
  * @param {Sheet} sheet
@@ -88,7 +88,7 @@ export function propose({ headings, rows, titles, separator }, picked, hasNews =
   const scale = money.reduce((product, at) => product * (headings[at].scale ?? NaN), 1);
   const paid = money.at(-1) ?? NONE;
   const hasUnit =
-    unitsIn(titles).length > 0 || minorCurrenciesIn({ headings, rows }, paid).length > 0;
+    unitsIn({ titles, rows }).length > 0 || minorCurrenciesIn({ headings, rows }, paid).length > 0;
   offer("scale", scale || 1, (!scale || hasUnit) && "In what unit are the values?");
 
   const isMixed = of("currency").some((at) => varies(cellsOf(at))) && !headings[paid]?.oneCurrency;
@@ -98,7 +98,8 @@ export function propose({ headings, rows, titles, separator }, picked, hasNews =
   offer("only", NONE);
   offer("fill", NONE);
 
-  const isOpen = hasUnusedParts({ headings, titles, rows }, choices);
+  const sheet = { headings, titles, rows };
+  const isOpen = hasUnusedParts(sheet, choices) || mayHideShorts(sheet, { ...choices, side: NONE });
   const [side = NONE, another] = of("side");
   const asksSide = hasNews || (side === NONE && isOpen) || another !== undefined;
   offer("side", side, asksSide && "What marks a short? Check the totals.");
@@ -147,9 +148,19 @@ export function mayHideShorts({ headings, titles, rows }, choices) {
   const remarks = remarksOf({ titles: [], rows }, choices);
   if (isMarked || remarks.some((text) => SHORT.test(text))) return true;
   const isTitled = titles.some(({ cells }) => SHORT.test(cells.join(" ")));
-  const isSigned = rows.some(({ cells }, row) => signs[row] === -1 && !isSummary(cells[symbol]));
+  // A negative row of fees, say, does not show that the stocks have their signs.
+  const symbols = rows.map(({ cells }, row) =>
+    signs[row] && !isSummary(cells[symbol]) ? cells[symbol] : "",
+  );
+  const hasTickers = symbols.some(looksLikeTicker);
+  const isSigned = symbols.some(
+    (name, row) => signs[row] === -1 && (hasTickers ? looksLikeTicker(name) : name),
+  );
   return !isSigned && (others.length > 0 || remarks.length > 0 || isTitled);
 }
+
+/** @param {string} symbol As XOM, 7203.T and "XOM US Equity" do, and Energy does not. */
+const looksLikeTicker = (symbol) => /^(?=.)[A-Z]{0,5}(?![A-Za-z])/.test(symbol);
 
 /** @param {string} [symbol] */
 const isSummary = (symbol) => !symbol || /\b(cash|(sub)?totals?|sum)\b/i.test(symbol);
@@ -176,13 +187,16 @@ export function factorsIn({ headings, rows }, { symbol, amount, price }) {
   });
 }
 
-/** @type {(sheet: Pick<Sheet, "headings" | "rows">, paid: number) => string[]} Such as GBX. */
+/** @type {(sheet: Pick<Sheet, "headings" | "rows">, paid: number) => string[]} Such as GBX or kEUR. */
 export function minorCurrenciesIn({ headings, rows }, paid) {
   if (headings[paid]?.oneCurrency) return [];
   const columns = [...headings.keys()].filter((at) => headings[at].kind === "currency");
-  const named = new Set(columns.flatMap((at) => rows.flatMap(({ cells }) => cells[at] || [])));
-  // Several are a question of their own.
-  return named.size === 1 ? [...named].filter((cell) => MINOR_CURRENCY.test(cell)) : [];
+  return columns.flatMap((at) => {
+    const named = [...new Set(rows.flatMap(({ cells }) => cells[at] || []))];
+    // Several are a question of their own.
+    const isUnit = named.length === 1 && (MINOR_CURRENCY.test(named[0]) || speaksOfUnit(named[0]));
+    return isUnit ? named : [];
+  });
 }
 
 /** @type {(sheet: Pick<Sheet, "titles" | "rows">, choices: Choices) => string[]} */

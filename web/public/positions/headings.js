@@ -29,7 +29,7 @@ const KINDS = [
   ["symbol", new RegExp(`^(${SYMBOLS.join("|")})$`)],
   ["price", new RegExp(`^(${PRICES.join("|")})$`)],
   ["side", /^(side|longshort|shortlong|ls|dir|direction|buysell|bs|positionside)$/],
-  ["factor", /multiplier|^mult$|^(contract|lot)size$|^(fx|exchange)rate|^fx$/],
+  ["factor", /multiplier|^mult$|^(contract|lot)size$|^(fx|exchange|ccy|currency)rate|^fx$/],
   ["aside", /cost|bookval|change|chg|gain|loss|profit|pn?l$|^pn?l|prev|prior|date|return/],
   ["value", /^((net)?exposure|(market|mkt|net|current|position)?value|mktval|mv|notional)$/],
   ["loose value", /value|exposure|notional|mktval|^[gn]?mv|mv$/],
@@ -54,7 +54,7 @@ const UNDECODED_SIGN = /^[^\ufffd]*[\s([]\ufffd[^\p{L}\ufffd]*$/u;
 const LOCAL = /^(local|lcl|lcy|native)$/;
 const FILLER = /^(in|of|s|net|currency|ccy|market|value|quantity|shares|last|price)$/;
 const UNIT =
-  /(?<![\d,.])0{3}|(?<!\d)1[,.']?00+s?\b|\b(?:thousand|[mb]illi|lakh|crore|tausend|(?:pence|cents|gbx|mn|mio|bn|tsd)\b)|(?:\p{Sc}|usd|eur|gbp|chf) ?(?:[kmb]|mm)\b|\b[kmt](?:usd|eur|gbp|chf)\b|[千万萬億亿]/iu;
+  /(?<![\d,.])0{3}|(?<!\d)1[,.']?00+s?\b|\b(?:thousand|[mb]illi|lakh|crore|tausend|(?:pence|cents|gbx|ml?n|mio|bn|tsd)\b)|(?:\p{Sc}|usd|eur|gbp|chf) ?(?:[kmb]|mm)\b|\b[kmt](?:usd|eur|gbp|chf)\b|[千万萬億亿]/iu;
 
 /** Hundredths of a currency, whose codes differ from its own in as little as a letter's case. */
 export const MINOR_CURRENCY = /^(GB[Xxp]|gbx|ZA[Cc]|IL[Aa]|USX|USd|KWF|pence|p)$/;
@@ -66,13 +66,18 @@ export const isAside = (text) =>
   wordsOf(text).some((word) => ASIDE.test(word)) && !/rate|fx|mult|factor|size/i.test(text);
 
 /** @param {string} text Whether it may say that amounts are in thousands, pence or the like. */
-const speaksOfUnit = (text) => UNIT.test(text);
+export const speaksOfUnit = (text) => UNIT.test(text);
 
-/** @param {{cells: string[]}[]} titles Gives their cells that do, and are no mere figures. */
-export const unitsIn = (titles) =>
-  titles.flatMap(({ cells }) =>
-    cells.filter((cell) => /[^\d\s.,()-]/.test(cell) && speaksOfUnit(cell)),
+/**
+ * The cells of its titles and footnotes that do, and are no mere figures.
+ * @param {Record<"titles" | "rows", {cells: string[]}[]>} sheet
+ */
+export function unitsIn({ titles, rows }) {
+  const isTabled = rows.map(({ cells }) => cells.filter(Boolean).length > 1);
+  return [...titles, ...rows.slice(isTabled.lastIndexOf(true) + 1 || rows.length)].flatMap(
+    ({ cells }) => cells.filter((cell) => /[^\d\s.,()-]/.test(cell) && speaksOfUnit(cell)),
   );
+}
 
 /**
  * @param {string} text

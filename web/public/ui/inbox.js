@@ -56,7 +56,14 @@ export class Inbox {
       if (next && next !== this.#pages.at(-1)) this.#turnTo([...this.#pages, next]);
     };
     byId("inbox-leave-burst").onclick = () => this.#openBurst(undefined);
-    this.#offerMarks(byId("inbox-all"), () => [{}, { through: this.#through }]);
+    this.#offerMarks(byId("inbox-all"), () => [{}, this.#everyAlert]);
+  }
+
+  /** If each has a row, only those: an older alert may have come to fit the filter since. */
+  get #everyAlert() {
+    const { alerts = [], count = 0 } = this.#shown?.page ?? {};
+    const areListed = this.#isHeld && alerts.length === count;
+    return areListed ? { ids: alerts.map(({ id }) => id) } : { through: this.#through };
   }
 
   show() {
@@ -174,14 +181,15 @@ export class Inbox {
   /** @type {(row: HTMLElement, alert: RuleAlert) => void} */
   #showRow(row, alert) {
     const { id, kind, state, until, burst, together } = alert;
-    const { text, value } = alert.worst ?? alert;
+    const told = alert.worst ?? alert;
+    const { text, value } = told;
     const now = Date.now() / 1000;
     const isBurst = burstOf(alert, now) !== "";
     setTexts(row, {
-      time: moment(alert.version, now),
+      time: moment(told.version, now),
       text,
-      origin: originOf(alert, this.#host.source().cluster),
-      end: endOf(alert),
+      origin: originOf(told, this.#host.source().cluster),
+      end: endOf(told),
       until: until ? `snoozed until ${moment(until, now)}` : "",
       burst: burstOf(alert, now),
     });
@@ -191,9 +199,9 @@ export class Inbox {
     setAttributes(row, {
       "data-state": isOpen ? "open" : state,
       "data-kind": kind,
-      "data-lasts": alert.lasts,
+      "data-lasts": told.lasts,
     });
-    part(row, "visit").onclick = () => this.#visit(alert);
+    part(row, "visit").onclick = () => this.#visit(told);
     part(row, "burst").onclick = () => this.#openBurst(burst);
     this.#offerMarks(row, () => (isBurst ? [{ burst }, { through: id }] : [{}, { ids: [id] }]));
   }
@@ -211,13 +219,13 @@ export class Inbox {
     }
   }
 
-  /** @type {(state: string, narrower: Query, which: object) => void} */
+  /** @type {(state: string, narrower: Query, which: {ids?: number[], through?: number}) => void} */
   #mark(state, narrower, which) {
     const { api, watch } = this.#host.source();
     const until = Math.round(Date.now() / 1000) + Number(field("snooze").value);
     const body = { state, ...which, ...(state === "snoozed" && { until }) };
     // Snoozing many would bring back those that are done with.
-    const spared = state === "snoozed" && "through" in which && { state: "open,snoozed" };
+    const spared = state === "snoozed" && which.ids?.length !== 1 && { state: "open,snoozed" };
     attempt(this.#dialog, async () => {
       await api.risk.mark({ ...spared, ...this.#shown?.filter, ...narrower }, body);
       this.#turnTo([...this.#pages]);

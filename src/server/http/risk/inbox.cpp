@@ -124,10 +124,11 @@ json::object describe_burst(const Inbox::Burst& burst) {
           {"from", burst.back()->alert->version()}};
 }
 
-/// The one with the largest figure, or the newest of those.
-const Inbox::Item& worst_of(const Inbox::Burst& burst) {
-  return *std::ranges::max(burst, {},
-                           [](const Inbox::Item* item) { return std::abs(item->alert->value()); });
+/// The one with the largest figure, or the newest of those. One that lasts comes before any other.
+const Inbox::Item& worst_of(const Inbox& inbox, const Inbox::Burst& burst) {
+  return *std::ranges::max(burst, {}, [&](const Inbox::Item* item) {
+    return std::pair(inbox.lasts(*item), std::abs(item->alert->value()));
+  });
 }
 
 json::object describe_item(const Inbox& inbox, const Inbox::Item& item, const wire::Alert& whole) {
@@ -163,9 +164,10 @@ json::object describe_page(const Inbox& inbox, const Inbox::Filter& filter, cons
     json::object own = describe_item(inbox, *rows[row], whole);
     if (paging.is_grouped) own["together"] = describe_burst(bursts[row]);
     if (paging.is_grouped && bursts[row].size() > 1) {
-      const wire::Alert worst = log.whole(*worst_of(bursts[row]).alert);
+      const Inbox::Item& item = worst_of(inbox, bursts[row]);
+      const wire::Alert worst = log.whole(*item.alert);
       bytes += worst.members().size();
-      own["worst"] = risk::describe_alert(worst);
+      own["worst"] = describe_item(inbox, item, worst);
     }
     alerts.push_back(std::move(own));
   }
