@@ -6,7 +6,7 @@
 |---|---|---|
 | The main line died beside one that repeated its prices, and nobody was told. | A closed stretch in which nothing had moved was a lull for ever. | It is one for 70 s, which minute bars need. |
 | The feed died while one rule lacked steps for its deviation, and the owner heard nothing more. | That was an outage, so its notice stood for all the owner's rules, for days. | `too few steps` is the rule's own fault. A lag is told beside an open notice too. |
-| The main line died beside a thin one, whose moves add up to an open version every few steps. Losses in the closed ones raised nothing. | Only an unbroken stretch counted. | Closed versions with moves count while they are over one in five. |
+| The main line died beside a thin one, whose moves add up to an open version every few steps. Losses in the closed ones raised nothing. | Only an unbroken stretch counted. And 0.8.0 had measured such a version by the window, which we took for a slip and removed. | Closed versions with moves count while they are over one in five. That measure is back. |
 | A usual pre-market was told every morning. | The close was judged as one of quotes is, by its last step and the next opening. A night has neither. | `TradingHours` asks only whether the market usually trades at this time, and asks again every half minute. |
 | An upgrade in a usual night told every rule `market closed`. | A sender of 0.8.0 does not know that reason. | It is raised only from format 8 on. |
 | Each morning a book of a new name told `no deviation` with each loss. | It resumed between them. | It waits until the window has its steps. |

@@ -20,13 +20,13 @@ JUMP = {"when": "move", "above": 100}
 LOSING = {"when": "pnl", "deviations": 8, "steps": 1}
 
 
-def replay(folder, prices, book, *flags):
+def replay(folder, prices, book, *flags, steps=1):
     books = folder / "books.csv"
     rows = "".join(f"alpha,{symbol},{value}\n" for symbol, value in book.items())
     books.write_text("book,symbol,value\n" + rows)
     quotes = write_quotes(folder / "quotes.csv", prices)
     return comove("replay", quotes, "--window", 60, "--min-moves", 5, "--json", "--books", books,
-                  "--rule", json.dumps(LOSING), *flags)
+                  "--rule", json.dumps(LOSING | {"steps": steps}), *flags)
 
 
 def told(cluster):
@@ -73,6 +73,14 @@ def test_deviations_fire_at_steps_of_over_an_hour(tmp_path, step):
     prices = prices_of(returns).set_axis(START + np.arange(100) * step)
     (alert,) = json_lines(replay(tmp_path, prices, {"S000": 1e6}, "--step", step).stdout)
     assert alert["version"] == prices.index[80] // step * step + step
+
+
+def test_a_loss_in_a_lull_counts_in_trading_time(tmp_path):
+    returns = noise(100, 40)
+    returns[80] = 0
+    returns[80, 0] = -50
+    done = replay(tmp_path, prices_of(returns), {"S000": 1e6}, "--trading-time", steps=5)
+    assert [it["version"] for it in json_lines(done.stdout)] == [START + 81]
 
 
 def test_a_loss_with_no_deviation_to_go_by_is_not_taken_for_a_pass(tmp_path):

@@ -173,7 +173,7 @@ double RecentGains::gain(Version after) const {
 
 std::optional<RecentGains::Measured> RecentGains::measure(Version after) {
   const std::span<const MovesPtr> moves = history_->moves_after(after);
-  if (moves.empty() || history_->is_closed()) return std::nullopt;
+  if (moves.empty() || history_->scales().back() == 0) return std::nullopt;
   const auto is_traded = [&](std::uint64_t key) { return history_->knows(key); };
   if (moves.back()->days == 0 || !usual_.deviation(history_->past(), positions_) ||
       !usual_.knows_book(is_traded)) {

@@ -315,7 +315,12 @@ Verdict RuleChecker::check_gain(const wire::Rule& rule, const CheckedBook& book,
   }
   std::optional<Reason> obstacle = obstacle_to(rule);
   std::optional<RecentGains::Measured> found = RecentGains::Measured{gains.gain(need.after), 1};
-  if (rule.in_deviations()) found = obstacle ? std::nullopt : gains.measure(need.after);
+  if (rule.in_deviations()) {
+    // In trading time a closed version has a measure while some of the rule's steps were open.
+    const bool may_measure = !obstacle || obstacle == reasons::kMarketClosed;
+    found = may_measure ? gains.measure(need.after) : std::nullopt;
+    if (found) obstacle.reset();
+  }
   // A book that has lost nothing passes, whatever its deviation. But one that has told of this
   // waits for the steps that a morning brings, and does not tell again with each loss.
   if (!found && !obstacle &&

@@ -383,6 +383,11 @@ TEST_F(RulesToAlertmanager, RepeatAnAlertWhileItLastsWhoeverSendsAndThenResolveI
   EXPECT_THAT(firing_after(risk::Firing::kLeastLife), IsEmpty());
   held_.clear();
   EXPECT_THAT(firing_after(kRound), IsEmpty());
+
+  world_.run_for(risk::Firing::kResolvingTime - risk::Firing::kBackdating);
+  held_.clear();
+  world_.run_for(kRound);
+  EXPECT_THAT(held_, IsEmpty());
 }
 
 TEST_F(RulesToAlertmanager, HearNothingFromASenderThatIsCutOff) {
