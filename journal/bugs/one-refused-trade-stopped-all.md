@@ -14,3 +14,5 @@ A bad symbol in line 1 and an endless line are now bad lines like any other.
 **Cost.** One more request at the command's start. Python's `follow` warns of a value such as NaN and counts it, where it raised `ValueError`.
 
 **Tests.** The other four in `python/tests/test_following_trades.py`. `test_books_and_rules.py` expected that `ValueError`, and now expects the warning and the count.
+
+**Another case,** found by a tester (a model). One new symbol in a full book took the book's other trades with it. A refusal for a limit is now halved too. The test is `test_a_full_book_takes_the_trades_that_fit`.

@@ -88,6 +88,17 @@ def test_other_headings_are_refused_after_an_empty_line_too(cluster):
     assert held(cluster, "a") == {"OLD": 1}
 
 
+def test_a_full_book_takes_the_trades_that_fit(cluster):
+    books = comove.Books(cluster.file)
+    books.put("full", {f"S{number}": 1 for number in range(50_000)})
+    assert "left out 1 trades" in follow(cluster, "full,S1,5\nfull,NEW,1\nfull,S2,6\n").stderr
+    with pytest.warns(UserWarning, match="at most 50000"):
+        assert books.follow([("full", "S3", 7), ("full", "NEW", 1), ("full", "S4", 8)]) == 1
+    positions = held(cluster, "full")
+    assert [positions.get(symbol) for symbol in ("S1", "S2", "S3", "S4", "NEW")] == [
+        5, 6, 7, 8, None]
+
+
 def test_python_names_each_bad_trade_and_sets_all_others(cluster):
     put(cluster, "a", "b")
     rows = [("a", f"S{number}", number + 1) for number in range(1500)]

@@ -28,6 +28,8 @@ constexpr std::size_t kBatchSize = 8000;
 constexpr std::size_t kBatchBytes = 200 << 10;
 constexpr unsigned kBadRequest = 400;
 constexpr unsigned kForbidden = 403;
+constexpr unsigned kTooLarge = 413;
+constexpr unsigned kTooMany = 429;
 
 /// Each with its instrument's symbol.
 using Aliases = std::map<std::string, std::string>;
@@ -95,11 +97,13 @@ class TradeStream {
       const Publishers::Answer answer = send_in_order(
           publishers_, {.method = "PATCH", .path = "/v1/books", .body = screen::compact(body)},
           &seen_);
-      if (const std::string book = cell_of(answer.body, "book"); !book.empty()) {
+      const std::string book = cell_of(answer.body, "book");
+      const bool is_past_a_limit =
+          answer.status == kTooLarge || (answer.status == kTooMany && !book.empty());
+      if (answer.status == kBadRequest || is_past_a_limit) return send_apart(trades, answer.reason);
+      if (!book.empty()) {
         spdlog::warn("left out trades in {}: {}", book, answer.reason);
         left_out_ += std::erase_if(trades, [&](const auto& trade) { return trade.book == book; });
-      } else if (answer.status == kBadRequest) {
-        return send_apart(trades, answer.reason);
       } else if (answer.may_pass) {
         spdlog::warn("trades are waiting: {}", answer.reason);
       } else {

@@ -32,6 +32,18 @@ def split(cluster, day, ratio, **options):
     return cluster.run("split", "A", ratio, "--at", f"{date(day)}T00:00Z", **options)
 
 
+def test_a_split_can_be_withdrawn_once_the_table_is_full(tmp_path):
+    rows = [f"{START - (90 - day) * 86400},{f'S{number}':x<60},{100 if day % 2 else 200},"
+            f"{'' if day == 0 else '2:1' if day % 2 else '1:2'}\n"
+            for day in range(60) for number in range(400)]
+    (tmp_path / "closes.csv").write_text("ts,symbol,price,split_ratio\n" + "".join(rows))
+    with LocalCluster(tmp_path / "data", "--searchers", 1) as cluster:
+        cluster.run("split", "A", "10:1", "--at", START + 5000)
+        cluster.run("feed", tmp_path / "closes.csv", "--prices", "traded", check=False)
+        assert "no room" in cluster.run("split", "B", "2:1", "--at", START, check=False).stderr
+        assert cluster.run("split", "A", "1:1", "--at", START + 5000, check=False).returncode == 0
+
+
 def restore_main_log(cluster, backup):
     cluster.stop()
     for gateway in list(cluster.folder.glob("gateway-*")):

@@ -103,6 +103,18 @@ def test_no_command_leaves_out_a_live_site_or_needs_a_gone_one(tmp_path):
         comove(*restoring, tmp_path / "b", "--from", backup, "--main")
 
 
+def test_a_site_with_another_step_takes_no_quotes(tmp_path):
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        cluster.write(SETTINGS + "\nstep = 2")
+        cluster.run("sites", "add", "east", "127.0.0.1", "--port", cluster.port + 40)
+        cluster.start_nodes("east-gateway-1")
+        cluster.run("gateways", "found", "--site", "east", "--wait", 10, check=False)
+        wait_for(lambda: "so its quotes cannot count" in cluster.node("east-gateway-1")["detail"])
+        for _ in range(20):  # The main log hangs up on it again and again.
+            assert not cluster.node("east-gateway-1")["ready"]
+            time.sleep(0.1)
+
+
 def test_a_removed_site_stops_no_backup_or_restore(tmp_path):
     archive, backup = place(tmp_path, "archive"), place(tmp_path, "backup")
     with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:

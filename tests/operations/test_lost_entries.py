@@ -110,6 +110,22 @@ def test_a_producer_whose_cursor_is_void_is_refused_until_a_person_decides(tmp_p
         assert exported.count(",SOUND,") == 10
 
 
+def test_a_void_cursor_can_be_set_though_its_line_has_lost_its_place(tmp_path):
+    environment = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
+    with NodeCluster(tmp_path, "window = 2\nmin_moves = 1", gateway=1) as cluster:
+        resume = [sys.executable, "-c", RESUME, cluster.file, "SOUND"]
+        subprocess.run(resume, env=environment, check=True, timeout=120)
+        cluster.run("retire", "SOUND")
+        quotes = cluster.folder / "day.csv"
+        for day in range(70):
+            quotes.write_text(f"ts,symbol,price\n{int(time.time()) - 5},DAY{day},10\n")
+            cluster.run("feed", quotes, "--line", f"day-{day}", check=False)
+        send(cluster, "PRECIOUS")
+        damage_the_precious_entry(cluster)
+        cluster.run("retire", "SOUND", "--cursor", 7)
+        assert subprocess.check_output(resume, env=environment, timeout=120).strip() == b"7"
+
+
 def test_a_producer_that_runs_on_through_a_loss_is_stopped(tmp_path):
     start = int(time.time()) - 600
     file = tmp_path / "quotes.csv"

@@ -69,11 +69,12 @@ class Stream:
                 self._insist(publishers, books)
                 break
             except Refused as refusal:
-                if refusal.book:
+                is_of_some = refusal.status in ((400, 413, 429) if refusal.book else (400, 413))
+                if refusal.book and not is_of_some:
                     refused += len(books[refusal.book])
                     batch = [trade for trade in batch if trade[0] != refusal.book]
                     warnings.warn(f"left out trades in {refusal.book}: {refusal}", stacklevel=2)
-                elif refusal.status not in (400, 413):
+                elif not is_of_some:
                     raise
                 elif len(batch) == 1:
                     warnings.warn(f"left out {batch[0]}: {refusal}", stacklevel=2)

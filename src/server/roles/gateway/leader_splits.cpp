@@ -60,7 +60,7 @@ wire::SplitReceipt Leader::take(const wire::Split& split) {
     receipt.set_refusal(to_string(split) +
                         " comes too late: a price from that time on is in a sealed version, and "
                         "those never change");
-  } else if (book.splits().is_full()) {
+  } else if (known == nullptr && book.splits().is_full()) {
     receipt.set_refusal(fmt::format("the log has no room for {}: it keeps {} MiB of splits already",
                                     to_string(split), Splits::kMaxBytes >> 20));
   } else {

@@ -136,6 +136,7 @@ void SiteUplink::retarget() {
   const std::optional<Target> before = std::exchange(target_, std::nullopt);
   if (newest != receipts_.end()) {
     known_as_ = newest->second.log();
+    main_step_s_ = newest->second.settings().step_s();
     // Only the leader is sure to know all the site's lines. The others wait until it is taken back.
     if (known_as_ == kGoneLog && leader_ != nullptr) {
       if (claims_.contains(newest->first)) leader_->take(claims_.at(newest->first));
@@ -245,6 +246,12 @@ std::string SiteUplink::obstacle() const {
                        wire::format_identity(log_.origin()), wire::format_identity(known_as_),
                        advice_on_other_disks(cluster_.site));
   }
+  if (const std::uint32_t step_s = other_step_s(); step_s != 0) {
+    return fmt::format(
+        "site {} has another step than the main log's {} s, so its quotes cannot count. Stop it, "
+        "correct the cluster file, and start it on empty folders",
+        cluster_.site, step_s);
+  }
   const auto has_opened = [](const auto& entry) { return entry.second.run() != 0; };
   if (known_as_ != 0 || std::ranges::any_of(committed_.lines(), has_opened)) return {};
   if (passed_up_.value_or(0) != 0) {
@@ -312,14 +319,17 @@ void SiteUplink::inform_leader() {
   if (passed_up_) leader_->note_passed_up(*passed_up_);
   if (!target_) return leader_->note_elsewhere({});
   const wire::SiteReceipt& receipt = receipts_.at(target_->gateway);
-  // The main log refuses the prices of a site with another step, and says why.
-  const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
-  if (receipt.settings().step_s() != own.step_s()) return;
+  if (other_step_s() != 0) return;
   if (cluster_.formats.has(receipt.format())) leader_->activate(receipt.format());
   leader_->propose(cluster_.own_settings(receipt.settings()), to_version(receipt.spread_after()));
   for (const std::string& line : receipt.lost_lines()) leader_->restore_line(line);
   leader_->note_elsewhere({to_version(receipt.others_passed()), receipt.others_timely(),
                            to_version(receipt.sealed()), to_time(receipt.others_backlog_ns())});
+}
+
+std::uint32_t SiteUplink::other_step_s() const {
+  const wire::Settings& own = committed_.is_started() ? committed_.settings() : cluster_.settings;
+  return main_step_s_ != own.step_s() ? main_step_s_ : 0;
 }
 
 bool SiteUplink::is_refused() const {

@@ -80,6 +80,8 @@ class SiteUplink {
   void inform_leader();
   bool may_give_up_on_gap();
   bool is_refused() const;
+  /// The main log's step, if it is known to differ from this log's. Otherwise 0.
+  std::uint32_t other_step_s() const;
   /// A line that another log has had too, which keeps a site that is gone from coming back.
   std::string disputed_line() const;
   bool has_room() const;
@@ -108,6 +110,8 @@ class SiteUplink {
   Instant level_at_;  ///< When the main log last had all that the site had committed.
   /// As the main log has last said: which log of this site it knows, and up to which part.
   wire::LogIdentity known_as_ = 0;
+  /// As its leader last gave it, or 0.
+  std::uint32_t main_step_s_ = 0;
   std::optional<std::int64_t> passed_up_;
   std::string trouble_ = "no gateway has answered";
 
