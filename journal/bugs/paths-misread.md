@@ -25,3 +25,4 @@ A second model tested it, and 0.8.0 had read all of these rightly. Their tests a
 | A folder beside `metadata/x.metadata.json` was refused | It passed for Iceberg's | Above the input, only Iceberg's numbered names count. |
 
 We did not let the sample decide between a folder and a column: two files of one table could then name one symbol or venue differently.
+Three million trades in ten venues' folders take 0.97 to 1.06 s of processor time to `read`, against 0.86 to 0.92 s in 0.8.0, in three alternating runs on a busy machine.
