@@ -10,3 +10,5 @@
 
 **Two more cases,** found by a tester (a model). A negative row of cash kept the screen from asking, because it had two tests of whether a file is signed and only one ignored cash. A negative row of fees did so in both readers.
 The question now follows the one test that the command has, in which only a stock's negative value shows that shorts have signs, and a negative weight marks a short. `tests/browser/test_one_reading.py` has the files.
+
+Another tester found that fix refusing `P&L % of NAV`, `Active Weight` and a short in RELIANCE, and taking `FEES` for a stock. Weights and stocks are told more narrowly now. A row that is no stock, under a name that nobody listed, can still pass for a short.

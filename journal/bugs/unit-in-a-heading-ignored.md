@@ -9,3 +9,5 @@
 **Cost.** Reading 10 rows took 23 and 28 ms against 24, and 100,000 rows 858 and 887 against 827. **Test.** `tests/browser/test_one_reading.py`.
 
 **More cases,** found by a tester (a model): a unit in a footnote or as the currency `kEUR`, in both readers, and `USD mln`, GBX beside a base currency and a constant `Ccy Rate` on the screen. Each is now refused or asked about, and is in `tests/browser/test_one_reading.py`.
+
+That fix read footnotes as it reads titles, and another tester found it refusing "4:05 p.m." and "$500,000", while it missed a remark under the headings. Every remark is now searched, for a unit's word with no number before it.

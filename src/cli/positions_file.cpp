@@ -56,6 +56,9 @@ constexpr std::string_view kShorts = " short s sell ss shorts ";
 constexpr std::string_view kShortWords = " short shorts sell sold ss ";
 constexpr std::string_view kTotals = " total totals subtotal sum gesamt summe zwischensumme ";
 constexpr std::string_view kDoubtfulTickers = " TOTAL CASH USD EUR GBP ";
+constexpr std::string_view kNoStocks =
+    " fee fees fx forward dollar accrued margin loan tax expenses payable payables liabilities "
+    "other ";
 constexpr std::string_view kDerivatives = " put call option options opt warrant ";
 
 bool is_chosen(const std::vector<Choice>& choices, const Row& row) {
@@ -73,7 +76,28 @@ bool is_weight(const std::string& heading) {
   static const std::regex weight{
       R"(weight|allocation|(%|pct|percent).*(nav|aum|portfolio|fund|assets)|exposure *\(?%)",
       std::regex::icase};
-  return std::regex_search(heading, weight);
+  static const std::regex signed_anyway{R"(p&l|pnl|active|relative|return|change|chg|gain|contrib)",
+                                        std::regex::icase};
+  return std::regex_search(heading, weight) && !std::regex_search(heading, signed_anyway);
+}
+
+bool is_negative(const std::string& percentage) {
+  const Amount amount{absl::StrReplaceAll(percentage, {{"%", ""}})};
+  return amount.value('.').value_or(amount.value(',').value_or(0)) < 0;
+}
+
+/// A remark may be prose, in which "p.m." and "$1 million" are no units.
+bool speaks_of_unit(const std::string& remark) {
+  static const std::regex unit{
+      R"((^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b)",
+      std::regex::icase};
+  return std::regex_search(remark, unit);
+}
+
+/// As RELIANCE and "XOM US Equity" may be, and "Accrued fees" and "FX Forward" are not.
+bool may_be_stock(const std::string& symbol) {
+  return std::ranges::none_of(symbol.substr(0, symbol.find(' ')), absl::ascii_islower) &&
+         !mentions(symbol, kNoStocks);
 }
 
 /// Whether its brackets hold more than a currency. Nobody can list all that may stand for a unit.
@@ -220,17 +244,14 @@ class Reader {
         std::ranges::count(row.cells, table_.headings[amounts_[0]]) > 0) {
       throw Error("line {} starts another table; save each by itself", row.line);
     }
-    const bool is_remark = row.at(amounts_[0]).empty();
-    if (!is_remark) footnotes_.clear();
     if (looks_like_ticker(symbol) || is_kept(row)) return false;
+    const bool is_remark = row.at(amounts_[0]).empty();
     const std::string text = absl::StrJoin(row.cells, " ");
     if (!is_remark && !is_named_total(row) && !mentions(symbol.empty() ? text : symbol, " cash ")) {
       return false;
     }
-    if (is_remark) {
-      remarks_ += text + " ";
-      footnotes_ += text + " ";
-    }
+    if (is_remark) remarks_ += text + " ";
+    if (is_remark && speaks_of_unit(text)) remark_of_unit_ = text;
     spdlog::warn("left out line {}: {}", row.line, trimmed(text));
     return true;
   }
@@ -261,7 +282,7 @@ class Reader {
       throw Error("\"{}\" may name a unit; give --scale, such as 1, 1000 or 0.01", text);
     };
     if (names_unit(table_.titles)) refuse(trimmed(table_.titles));
-    if (names_unit(footnotes_)) refuse(trimmed(footnotes_));
+    if (!remark_of_unit_.empty()) refuse(trimmed(remark_of_unit_));
     for (const std::size_t at : amounts_) {
       if (names_unit(table_.headings[at]) || has_strange_remark(table_.headings[at])) {
         refuse(table_.headings[at]);
@@ -273,7 +294,9 @@ class Reader {
       std::set<std::string> codes;
       for (const Row& row : rows_) codes.insert(row.at(at));
       for (const std::string& code : codes) {
-        if (is_among(kMinorCurrencies, code) || names_unit(code)) refuse(code);
+        if (is_among(kMinorCurrencies, code) ||
+            (std::ranges::any_of(code, absl::ascii_isalpha) && names_unit(code)))
+          refuse(code);
       }
     }
   }
@@ -344,14 +367,14 @@ class Reader {
   bool marks_short(const Row& row, std::size_t at) const {
     if (at == table_.symbol || at == table_.book || std::ranges::count(amounts_, at) > 0)
       return false;
-    const std::string cell = absl::StrReplaceAll(absl::AsciiStrToLower(row.at(at)), {{"%", ""}});
+    const std::string cell = absl::AsciiStrToLower(row.at(at));
     const double number = Amount{cell}.value('.').value_or(Amount{cell}.value(',').value_or(0));
     const std::string heading = absl::StrJoin(words_of(table_.headings[at]), "");
     const bool is_of_shorts =
         absl::StrContains(heading, "short") && !absl::StrContains(heading, "term");
     return is_among(kShortWords, cell) ||
-           (number < 0 &&
-            (is_headed(table_.headings[at], kQuantities) || is_weight(table_.headings[at]))) ||
+           (number < 0 && is_headed(table_.headings[at], kQuantities)) ||
+           (is_negative(cell) && is_weight(table_.headings[at])) ||
            (is_of_shorts && (number != 0 || is_among(" y yes true x ", cell)));
   }
 
@@ -373,9 +396,7 @@ class Reader {
           "--side-column none");
     }
     // A negative row of fees, say, does not show that the stocks have their signs.
-    const auto is_stock = [this](const Row& row) {
-      return looks_like_ticker(row.at(table_.symbol));
-    };
+    const auto is_stock = [this](const Row& row) { return may_be_stock(row.at(table_.symbol)); };
     const bool has_tickers = std::ranges::any_of(rows_, is_stock);
     const auto is_short = [&](const Row& row) {
       return row.value < 0 && (!has_tickers || is_stock(row));
@@ -500,9 +521,9 @@ class Reader {
   std::vector<Row> rows_;
   std::vector<Choice> skipped_;
   std::vector<Choice> kept_;
-  /// The lines with no amount, and those of them that are below all others.
+  /// The lines with no amount, and one of them that may give a unit.
   std::string remarks_;
-  std::string footnotes_;
+  std::string remark_of_unit_;
   std::size_t side_ = kNone;
   /// The value is a quantity times a price, and the user has not said so.
   bool is_product_assumed_ = false;

@@ -26,11 +26,15 @@ UNITS = [
     f"Symbol,Quantity,Price,Ccy Rate\n{SHARES}".replace("0\n", "0,0.0067\n"),
     "USD mln\nSymbol,Value\nXOM,12.5\nCVX,-8\n",
     "Symbol,Value\nXOM,12.5\nCVX,-8\nAll values in USD thousands\n",
+    "Symbol,Value\nIn thousands of USD\nXOM,12.5\nCVX,-8\n",
 ]
 PLAIN = [
     f"Symbol,Quantity,Price (USD)\n{SHARES}",
     f"Symbol,Quantity,Price,Cost Basis\n{CONTRACTS}",
     f"Symbol,Quantity,Price,Currency\n{SHARES}".replace("0\n", "0,GBP\n"),
+    *(f"Symbol,Value,{heading}\nXOM,12,{cell}\nCVX,-8,{cell}\n" for heading, cell in (
+        ("P&L % of NAV", "-0.1%"), ("Active Weight", "-1.2%"), ("Currency Rate", "1.000"))),
+    'Symbol,Value\nXOM,12\nCVX,-8\n"Made at 4:05 p.m. Insured up to $500,000, or $1 million."\n',
     "Symbol,Market Value (in EUR)\nXOM,12\nCVX,-8\n",
 ]
 
@@ -60,6 +64,7 @@ def offer_signed(page, text):
     (BORROWED.format("CVX,510\n", ""), BORROWED.format("", "CVX,510\n")),
     (WEIGHTS.format("") + FEES, WEIGHTS.format("-") + FEES),
     (WEIGHTS.format("") + FEES, WEIGHTS.format("~") + FEES),
+    (WEIGHTS.format("") + "FX Forward,,-12,\n", WEIGHTS.format("~") + "FX Forward,,-12,\n"),
 ])
 def test_a_confirmation_covers_no_file_that_may_hide_shorts(
         page, market, tmp_path, monday, tuesday):
@@ -83,6 +88,11 @@ def test_units_and_multipliers_are_read_alike_or_asked_about(page, market, tmp_p
         else:
             # The screen shows the unit that it proposes, and the user confirms that.
             assert asked(page) or page.element("#choose-scale").get_attribute("value") != "1", text
+
+
+def test_a_long_ticker_shows_signs_and_short_interest_marks_no_short(tmp_path):
+    assert by_command(tmp_path, "Ticker,Value,Short Interest\nXOM,12,0.7%\nCVX,-8,0.5%\n") == 4
+    assert by_command(tmp_path, "Ticker,Value,Sector\nTCS,12,IT\nRELIANCE,-8,Energy\n") == 4
 
 
 def test_no_sheet_that_the_command_refuses_is_taken_by_enter_after_it_was_confirmed(page, market):

@@ -226,6 +226,20 @@ def test_a_site_that_is_added_to_a_drill_is_archived_with_it(tmp_path):
             assert "site east" in cluster.run("archive", "set", "--to", archive).stdout
 
 
+def test_the_nodes_of_a_drill_go_on_once_a_gateway_is_replaced(tmp_path):
+    with NodeCluster(tmp_path / "cluster", SETTINGS) as cluster:
+        cluster.restore("--drill")
+        cluster.stop_nodes("publisher-1")
+        cluster.start_nodes("publisher-1")
+        cluster.run("status", "--wait", 60, "--expect", "ready")
+        replacing = cluster.spawn("gateways", "replace", "gateway-2", "127.0.0.9")
+        wait_for(lambda: "127.0.0.9" in cluster.file.read_text())
+        cluster.spawn("node", "--name", "gateway-2", "--data", tmp_path / "new")
+        assert replacing.wait(120) == 0
+        cluster.stop_nodes("gateway-2")
+        assert wait_for(lambda: ask(cluster, "PUT", "/v1/books/a", {"positions": {}})[0] < 300)
+
+
 def test_a_restore_does_not_make_a_lost_place_pass_for_whole(tmp_path):
     first, second = place(tmp_path, "first"), place(tmp_path, "second")
     with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:

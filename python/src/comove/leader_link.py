@@ -68,6 +68,7 @@ class LeaderLink:
         self._refusers: set[Address] = set()
         self._ways: dict[Address, Link] = {}
         self._term = 0
+        self._meant: set[int] = set()
         self._log = 0
         self._is_alone = False
         self._lineage: list[int] = []
@@ -116,11 +117,14 @@ class LeaderLink:
             )
 
     async def _receive(self, gateway: Address, link: Link) -> Message:
-        """A drill is meant only by a file that lists none but its gateways."""
+        """A drill is meant by a file that lists three of its gateways, or no other."""
         message = await link.receive()
         for roster in message.keepalive.roster, message.keepalive.log.roster:
             seats = {Address(seat.host, seat.port) for seat in roster.seats}
-            if roster.lineage.restore.is_drill and not seats.issuperset(self._cluster.gateways):
+            listed = set(self._cluster.gateways)
+            if len(seats & listed) >= min(len(listed), 3):
+                self._meant.add(roster.lineage.identity)
+            if roster.lineage.restore.is_drill and roster.lineage.identity not in self._meant:
                 raise ConnectionError("it is a drill's, and this program's cluster file is not")
         return _as_told_at(gateway, message)
 

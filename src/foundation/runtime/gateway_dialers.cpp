@@ -19,15 +19,6 @@ wire::LogTag as_told_at(const Address& dialed, wire::LogTag log) {
   return log;
 }
 
-/// A drill has the cluster's id and descends from its log, and may run where one of its gateways
-/// once did, also under another name. It is meant only by a file that lists none but its gateways.
-bool is_unmeant_drill(const wire::Roster& roster, const std::vector<Address>& listed) {
-  return roster.lineage().restore().is_drill() &&
-         std::ranges::any_of(listed, [&](const Address& address) {
-           return std::ranges::count(roster.seats(), address, address_of) == 0;
-         });
-}
-
 }  // namespace
 
 GatewayDialers::GatewayDialers(Env& env, const std::vector<Address>& addresses, wire::Hello hello,
@@ -76,7 +67,8 @@ void GatewayDialers::add(const Address& address) {
   Dialer::Handlers handlers = make_handlers_(size());
   handlers.on_roster = [this, rank = size()](const wire::Roster& roster) {
     const Address& dialed = gateways_[rank].dialer->address();
-    if (is_to_follow(roster, dialed) && !is_unmeant_drill(roster, listed_)) follow(roster);
+    if (is_to_follow(roster, dialed) && !env_.gateway_addresses->is_unmeant_drill(listed_, roster))
+      follow(roster);
   };
   handlers.on_log = [this, rank = size()](const wire::LogTag& log) { check(rank, log); };
   gateways_.push_back(
@@ -93,7 +85,7 @@ std::string GatewayDialers::objection() const {
 void GatewayDialers::check(std::size_t rank, const wire::LogTag& log) {
   Gateway& gateway = gateways_[rank];
   std::string why;
-  if (is_unmeant_drill(log.roster(), listed_)) {
+  if (env_.gateway_addresses->is_unmeant_drill(listed_, log.roster())) {
     why = "is a drill's, and this program's cluster file is not";
   } else if (!may_enter(log)) {
     why = fmt::format("keeps log {}, but this program has been using log {}; {}",
@@ -183,11 +175,11 @@ void GatewayDialers::review_scout() {
     Dialer::Handlers handlers;
     handlers.on_roster = [this](const wire::Roster& roster) {
       scout_has_news_ = true;
-      if (is_unmeant_drill(roster, listed_)) return;
+      if (env_.gateway_addresses->is_unmeant_drill(listed_, roster)) return;
       if (is_to_follow(roster, scout_->address())) follow(roster);
     };
     handlers.on_log = [this](const auto& log) {
-      if (is_unmeant_drill(log.roster(), listed_)) return;
+      if (env_.gateway_addresses->is_unmeant_drill(listed_, log.roster())) return;
       enter(as_told_at(scout_->address(), log));
     };
     scout_ = std::make_unique<Dialer>(env_, listed_, hello_, handlers);

@@ -36,6 +36,12 @@ export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
 
 export const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
 const WEIGHT = /weight|allocation|(%|pct|percent).*(nav|aum|portfolio|fund|assets)|exposure *\(?%/i;
+const SIGNED_ANYWAY = /p&l|pnl|active|relative|return|change|chg|gain|contrib/i;
+const NO_STOCK =
+  /\b(fees?|fx|forward|dollar|accrued|margin|loan|tax|expenses|payables?|liabilities|other)\b/i;
+
+/** @param {string} heading */
+const isWeight = (heading) => WEIGHT.test(heading) && !SIGNED_ANYWAY.test(heading);
 
 /**
  * @param {Sheet} sheet
@@ -138,7 +144,7 @@ export function mayHideShorts({ headings, titles, rows }, choices) {
   /** @type {(cell: string, heading: Heading) => boolean} */
   const marksShort = (cell, { kind, text }) =>
     /^(shorts?|sell|sold|ss)$/i.test(cell) ||
-    ((kind === "shares" || WEIGHT.test(text)) && signOf(cell.replace("%", "")) === -1) ||
+    ((kind === "shares" || isWeight(text)) && signOf(cell.replace("%", "")) === -1) ||
     (/short(?!.*term)/i.test(text) && (!!signOf(cell) || /^(y|yes|true|x)$/i.test(cell)));
   const signs = rows.map(({ cells }) => signOf(cells[amount] ?? ""));
   const isMarked = rows.some(
@@ -152,15 +158,15 @@ export function mayHideShorts({ headings, titles, rows }, choices) {
   const symbols = rows.map(({ cells }, row) =>
     signs[row] && !isSummary(cells[symbol]) ? cells[symbol] : "",
   );
-  const hasTickers = symbols.some(looksLikeTicker);
+  const hasTickers = symbols.some(mayBeStock);
   const isSigned = symbols.some(
-    (name, row) => signs[row] === -1 && (hasTickers ? looksLikeTicker(name) : name),
+    (name, row) => signs[row] === -1 && (hasTickers ? mayBeStock(name) : name),
   );
   return !isSigned && (others.length > 0 || remarks.length > 0 || isTitled);
 }
 
-/** @param {string} symbol As XOM, 7203.T and "XOM US Equity" do, and Energy does not. */
-const looksLikeTicker = (symbol) => /^(?=.)[A-Z]{0,5}(?![A-Za-z])/.test(symbol);
+/** @param {string} symbol As RELIANCE may be, and "Accrued fees" and "FX Forward" are not. */
+const mayBeStock = (symbol) => /^[^a-z ]+( |$)/.test(symbol) && !NO_STOCK.test(symbol);
 
 /** @param {string} [symbol] */
 const isSummary = (symbol) => !symbol || /\b(cash|(sub)?totals?|sum)\b/i.test(symbol);

@@ -40,7 +40,7 @@ const MAX_LAYOUTS = 100;
 const MAX_SEEN = 500;
 
 /**
- * Tables have one layout if they have the same separator, headings, and titles or footnotes that speak of a unit.
+ * Tables have one layout if they have the same separator, headings, and titles or remarks that speak of a unit.
  * @param {Sheet} sheet
  */
 export function layoutOf({ separator, headings, titles, rows }) {

@@ -68,15 +68,26 @@ export const isAside = (text) =>
 /** @param {string} text Whether it may say that amounts are in thousands, pence or the like. */
 export const speaksOfUnit = (text) => UNIT.test(text);
 
+/** A remark may be prose, in which "p.m." and "$1 million" are no units. */
+const REMARK_OF_UNIT =
+  /(^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b/i;
+
 /**
- * The cells of its titles and footnotes that do, and are no mere figures.
+ * The cells of its titles that do and are no mere figures, and such remarks among its rows.
  * @param {Record<"titles" | "rows", {cells: string[]}[]>} sheet
  */
 export function unitsIn({ titles, rows }) {
-  const isTabled = rows.map(({ cells }) => cells.filter(Boolean).length > 1);
-  return [...titles, ...rows.slice(isTabled.lastIndexOf(true) + 1 || rows.length)].flatMap(
-    ({ cells }) => cells.filter((cell) => /[^\d\s.,()-]/.test(cell) && speaksOfUnit(cell)),
-  );
+  const remarks = rows
+    .map(({ cells }) => cells.filter(Boolean))
+    .filter((cells) => cells.length === 1);
+  return [
+    ...titles.flatMap(({ cells }) =>
+      cells.filter((cell) => /[^\d\s.,()-]/.test(cell) && speaksOfUnit(cell)),
+    ),
+    ...remarks
+      .flat()
+      .filter((remark) => /\p{L}.*\s|000s/u.test(remark) && REMARK_OF_UNIT.test(remark)),
+  ];
 }
 
 /**
