@@ -11,3 +11,5 @@
 **Tests.** `Misprints.LeaveNoGainOnceTheyAreCorrected` and `LeaveTheTrueGapOfAHalt`. The random tests in `tests/unit/exposure` compare both sums with one that follows each slice of a position by itself.
 
 **Cost.** Each step visits the instruments that have jumped in the last five minutes. Gains are not stored, so past ranges with such prices give the new figures too.
+
+**Found again** by a model that tested the fix. After 100, 50, 120 and 100, a true rise to 120 gained 90%: it undid the jump from 120, which remembered the false sum of its time. Now a jump inside a cancelled stretch cannot be undone. That is decided for each lot, so it does not depend on where a reader began. Keeping such jumps with a mended sum was rejected on paper: 100, 10, 160, 100 and later 1, 100 would still gain 22%. The cost: if a misprint lands near the price before a true jump, its correction now counts as it came, so 100, 50, 105, 50 gives -47% and not -50%. See `Misprints.StayCancelledWhenThePriceComesNearThem`.

@@ -46,14 +46,19 @@ Amount Corrections::undo(std::uint64_t key, double value, const Undoing& undoing
   held.settle();
   Amount sum;
   for (Lot& lot : held.lots) {
-    const auto jump =
-        std::ranges::upper_bound(undoing.jumps, lot.after, {}, &Undoing::Jump::version);
+    const auto jump = std::ranges::find_if(undoing.jumps, [&](const Undoing::Jump& it) {
+      // One that began at a price which has been cancelled would bring its false gain back.
+      const auto cancels = [&](const Added& earlier) {
+        return earlier.jump < it.version && it.version <= earlier.version;
+      };
+      return it.version > lot.after && std::ranges::none_of(lot.added, cancels);
+    });
     if (jump == undoing.jumps.end()) continue;
     Amount extra = jump->extra;
     for (const Added& earlier : lot.added) {
       if (earlier.version >= jump->version) extra.add(earlier.extra, -1);
     }
-    lot.added.push_back({version, extra});
+    lot.added.push_back({jump->version, version, extra});
     sum.add(extra, lot.value);
   }
   held.tidy_up(undoing.oldest);

@@ -52,6 +52,8 @@ class Corrections {
 
  private:
   struct Added {
+    /// The jump that was undone, and the change that did it.
+    Version jump;
     Version version;
     Amount extra;
     bool operator==(const Added&) const = default;

@@ -107,6 +107,7 @@ std::pair<double, double> gain_at(const std::vector<double>& prices) {
     step.set_version(6000 + at);
     step.set_previous(at > 1 ? step.version() - 1 : 0);
     *step.mutable_settings() = wire::default_settings();
+    step.mutable_settings()->set_list_reach(prices.size());
     const double from = std::abs(prices[at - 1]);
     const double to = std::abs(prices[at]);
     const auto size = static_cast<std::int32_t>(std::lround(2e7 * (to - from) / (to + from)));
@@ -142,6 +143,16 @@ TEST(Misprints, LeaveNoGainOnceTheyAreCorrected) {
     EXPECT_NEAR(gain, 0, 0.01) << testing::PrintToString(prices);
     EXPECT_NEAR(overnight, 0, 0.01) << testing::PrintToString(prices);
   }
+}
+
+TEST(Misprints, StayCancelledWhenThePriceComesNearThem) {
+  EXPECT_NEAR(gain_at({100, 50, 120, 100, 109.5, 120}).first, 182, 1);
+  std::vector<double> prices{100};
+  for (const auto& [price, seconds] : {std::pair{10, 100}, {160, 100}, {100, 120}, {1, 1}}) {
+    prices.insert(prices.end(), seconds, price);
+  }
+  prices.push_back(100);
+  EXPECT_NEAR(gain_at(prices).first, 0, 0.01);
 }
 
 TEST(Misprints, LeaveTheTrueGapOfAHalt) {

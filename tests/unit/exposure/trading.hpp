@@ -131,6 +131,7 @@ struct Trading {
     double gain = 0;
     double of_gaps = 0;
     bool has_gap = false;
+    bool is_cancelled = false;
   };
 
   std::optional<Extra> follow(std::vector<Jump>& jumps, const Moment& moment,
@@ -151,7 +152,9 @@ struct Trading {
       jump.of_gaps += is_gap ? counted : 0;
       jump.has_gap |= is_gap;
       double left = as_return(jump.ratio);
-      if (extra || away <= 5e5 || std::abs(left) > std::max(std::min(1e6, away / 2), away / 4)) {
+      jump.is_cancelled |= extra.has_value();
+      if (jump.is_cancelled || away <= 5e5 ||
+          std::abs(left) > std::max(std::min(1e6, away / 2), away / 4)) {
         continue;
       }
       left = std::round(left);
