@@ -13,7 +13,7 @@ A book's placeholder is the largest number, which 0.8.0 would take for "never", 
 
 ## Shares that are stored already
 
-A book leads back to its earlier entries, so the true date can be found. The stored one is a lower bound, and the search from there is short.
+A book leads back to its earlier entries, so the true date can be found. The stored one is only a lower bound, so the search goes back from the present entry.
 Rules on gains ask the same function.
 
 A view has no such chain. Its old dates cannot be told from exact ones by their values, so a list of exact dates has one more element than there are shares.

@@ -11,3 +11,5 @@
 **Tests.** The first two in `tests/operations/test_shared_past.py`, `Restored.DatesABooksReinstatedShareAnew`, and `BookShares.ThatWereDatedTooEarlyCountFromTheirEntry`.
 
 **Cost.** A publisher reads a few earlier entries of a shared book at the first question about its past. A reader whose share was taken away and given again no longer sees the revisions of the first share.
+
+**Found again** by a model that tested the fix. In format 7, two shares with no result between them have the same date, and the search stopped at the first. It now goes back from the present entry until one lacks the share. So a publisher reads, once and in turn, every entry back to the time that a reader asks about. That was not timed. `BookShares.ThatWereDatedTooEarlyCountFromTheirEntry` has the case.

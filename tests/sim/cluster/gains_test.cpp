@@ -220,6 +220,8 @@ TEST(BookShares, ThatWereDatedTooEarlyCountFromTheirEntry) {
     return sealed;
   };
   const Version made = put(1, {}, {});
+  // An earlier share has the same date, since no result has come.
+  put(1, {"user:bob"}, made);
   for (const double value : {2, 3, 4}) put(value, {}, made);
   const Version shared = put(5, {"user:bob"}, made);
   for (const double value : {6, 7, 8}) put(value, {"manage:user:bob"}, shared + 5s);

@@ -144,18 +144,20 @@ std::optional<Version> Books::shared_after(Book& book, int place, Version from) 
     return false;
   };
   Version& known = book.shared_after.try_emplace({share, date}, Version::max()).first->second;
-  Version after = std::max(from, to_version(date));
+  const Version after = std::max(from, to_version(date));
+  // Before format 8 an earlier share can have the same date, so no entry may be passed over.
   while (after < known) {
-    const Stretch stretch = stretch_at(book, after + 1s);
+    const Stretch stretch = stretch_at(book, known);
     if (stretch.is_coming) return std::nullopt;
-    // What is lost shows nothing, and whoever reads it says so.
-    if (!stretch.head) break;
-    if (has_share(stretch.head->book)) {
-      known = after;
-    } else {
-      const Version begins = to_version(stretch.head->sealed);
-      after = begins > after ? begins : stretch.until;
+    if (!stretch.head) {
+      const Stretch first = stretch_at(book, after + 1s);
+      if (first.is_coming) return std::nullopt;
+      // What is lost shows nothing, and whoever reads it says so.
+      return !first.head || has_share(first.head->book) ? after : known;
     }
+    if (!has_share(stretch.head->book)) return known;
+    const Version begins = to_version(stretch.head->sealed);
+    known = begins < known ? begins : after;
   }
   return after;
 }
