@@ -11,3 +11,5 @@
 **Tests.** `test_a_view_counts_from_its_share_and_not_from_its_list` in `tests/operations/test_shared_past.py`, and `ListShares.OfTheLastReleaseCountFromTheLatestDateThatTheyCanHave`.
 
 **Cost.** After the upgrade, a reader of a view that has changed since it was shared loses the history before that change. The owner keeps all of it. A reader's results are searched for `since`, and copied if it is too early. Answers about a shared view's past are no longer sent compressed.
+
+**Found again** by a model that tested the fix. An event just after the share gave the size and sample of a group from before it. A reader now gets no event whose `listed_at` is hidden, in history, reports or results. The index's files keep all events, since they serve everyone. See `SharedSince.LeavesOutTheEventsOfEarlierListings`.

@@ -81,6 +81,10 @@ def test_a_released_cluster_keeps_its_users_and_their_views(release, lost, tmp_p
     if (shared := expected["seen"]["bob"][1])["from"] > START:
         hidden = {"from": START, "to": shared["from"] - 1, "cause": "view not in force"}
         shared |= {"from": START, "gaps": [hidden, *shared["gaps"]]}
+    # Releases before 0.9.0 told a sharer that a group began before the share.
+    for result in shared["results"]:
+        for group in result["groups"]:
+            group["since"] = max(group["since"], shared["results"][0]["version"])
     cluster = ReleasedCluster(tmp_path)
     shutil.copytree(release, tmp_path, dirs_exist_ok=True)
     for path in list(tmp_path.glob(lost)):

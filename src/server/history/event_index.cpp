@@ -30,6 +30,7 @@ void EventIndex::Search::take(std::string_view answer) {
   }
   for (json::value& event : found.at("events").as_array()) {
     const Version version = version_at(event, "version");
+    if (range.hides(version_at(event, "listed_at"))) continue;
     if (version >= first && version <= last) events.push_back(std::move(event));
   }
   next = period().to + 1s;
@@ -97,7 +98,11 @@ void EventIndex::ask_history(SearchRef search) {
   if (!search->reply.is_wanted()) return ending(search)(unwanted());
   Range part = search->period();
   const bool is_whole = part.to < part.last && !part.hides(part.from);
-  if (!is_whole) part = {part, search->next, std::min(part.to, search->range.to)};
+  if (is_whole) {
+    part.hidden_until = {};
+  } else {
+    part = {part, search->next, std::min(part.to, search->range.to)};
+  }
   const auto take = [this, search, is_whole](Answer found) {
     if (search->rewinds != history_.rewinds()) found = overtaken();
     if (found.status != Answer::Status::kOk) return ending(search)(std::move(found));
@@ -116,7 +121,6 @@ void EventIndex::read_spells(SearchRef search, Version to) {
   for (const json::value& event : search->events) {
     listed.from = std::min(listed.from, version_at(event, "listed_at"));
   }
-  if (listed.hides(listed.from)) listed.from = listed.first_shown();
   const auto take = [this, search](const SpellIndex::Page& page) {
     search->spells.insert(search->spells.end(), page.spells.begin(), page.spells.end());
     page.earlier ? read_spells(search, *page.earlier) : answer(search);

@@ -69,6 +69,7 @@ std::string events_json(const Range& range, std::span<const events::OutlinePtr> 
     for (Gap& gap : gaps) gap.from = std::max(gap.from, spoiled + range.step);
     gaps.push_back({first, spoiled, Gap::Cause::kNotKept});
   }
+  std::erase_if(found, [&](const Event& event) { return range.hides(event.listed_at); });
   return range_json(range, join_gaps(std::move(gaps), range.step), "events",
                     screen::array_of(found, documents::event));
 }

@@ -4,6 +4,7 @@
 #include <boost/json.hpp>
 
 #include "base/error.hpp"
+#include "documents/shared_since.hpp"
 #include "history/csv.hpp"
 #include "history/detail.hpp"
 #include "unit/groups/members.hpp"
@@ -145,6 +146,17 @@ TEST(Detail, TheSampleStaysWhenOtherMembersLeave) {
     }
   }
   EXPECT_EQ(shown(), before);
+}
+
+TEST(SharedSince, LeavesOutTheEventsOfEarlierListings) {
+  const std::string early = R"({"kind":"broke_up","listed_at":9,"sample":["A\"},","{"]})";
+  const std::string late = R"({"kind":"formed","listed_at":10,"sample":["B"]})";
+  const auto shown = [](const std::string& events) {
+    return documents::with_groups_since(R"({"events":[)" + events + "]}", to_version(10));
+  };
+  EXPECT_EQ(shown(late), std::nullopt);
+  EXPECT_EQ(shown(early + "," + early), R"({"events":[]})");
+  EXPECT_EQ(shown(early + "," + late + "," + early + "," + early), R"({"events":[)" + late + "]}");
 }
 
 }  // namespace
