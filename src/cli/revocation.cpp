@@ -44,8 +44,8 @@ bool refuses_screens(const Cluster& cluster, const NodeSpec& publisher, const st
   return answer.status == 401;
 }
 
-/// A node that starts takes no named token or session until it has caught up with the log.
-bool is_stopped(const NodeReport& report) {
+/// Such a node is not waited for. It may be stopped, or run behind a firewall that rejects us.
+bool is_unreachable(const NodeReport& report) {
   return report.status.state() == "down" &&
          report.status.detail().ends_with(std::generic_category().message(ECONNREFUSED));
 }
@@ -62,6 +62,7 @@ std::vector<std::string> find_unaware_nodes(SystemEnv& env, const Cluster& clust
   const std::string ticket = keys.ticket(ended);
   Cluster refusing = unaware;
   refusing.nodes.clear();
+  std::vector<std::string> names;
   for (const Instant end = env.now() + 2 * users::Registry::kLeaseLength;;) {
     std::vector<NodeSpec> rest;
     for (const NodeReport& report : show(env, unaware, ticket)) {
@@ -70,15 +71,17 @@ std::vector<std::string> find_unaware_nodes(SystemEnv& env, const Cluster& clust
           node.role == RoleKind::kGateway
               ? refuses(report)
               : report.status.state() == "refused" && refuses_screens(cluster, node, ticket);
-      if (!is_stopped(report)) (has_heard ? refusing.nodes : rest).push_back(node);
+      if (is_unreachable(report)) {
+        names.push_back(node.name);
+      } else {
+        (has_heard ? refusing.nodes : rest).push_back(node);
+      }
     }
     unaware.nodes = std::move(rest);
     if (unaware.nodes.empty() || env.now() > end) break;
     const Handle pause = env.after(kPause, [&] { env.stop(); });
     env.run();
   }
-  std::vector<std::string> names;
-  names.reserve(unaware.nodes.size());
   for (const NodeSpec& node : unaware.nodes) names.push_back(node.name);
   if (refusing.nodes.empty()) return names;
   // A refusal says nothing if our token files differ from the node's, so that it takes no ticket.

@@ -122,6 +122,14 @@ void require_known(const std::string& user, CatalogSession& session) {
       user);
 }
 
+bool was_revoked(const std::string& token, CatalogSession& session) {
+  return std::ranges::any_of(session.read_trail(), [&](const std::string& line) {
+    const std::size_t at = line.find("\"revoked token ");
+    return line.find(" token " + token + ",", at) < line.size() ||
+           line.find(" token " + token + "\"", at) < line.size();
+  });
+}
+
 void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   wire::CatalogChange change;
   std::vector<std::string> ended;
@@ -143,6 +151,10 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
   if (!user.empty() || options.all_sessions) {
     users::end_sessions(change, user, session.latest());
     ended.push_back(user.empty() ? "every session" : "every session of " + user);
+  } else if (!had_tokens && was_revoked(options.name, session)) {
+    // A node that has heard of this later ending has heard of the revocation too.
+    users::end_sessions(change, probe.name, session.latest());
+    ended.push_back("token " + options.name);
   }
   if (ended.empty()) throw Error("there is no token {}; `comove tokens` lists them", options.name);
   users::date_session(probe, session.copy());
@@ -152,7 +164,8 @@ void revoke(const Options& options, CatalogSession& session, UnixNanos now) {
       !nodes.empty()) {
     throw Error(
         "the log has the end of {}, but {} may not have heard of it, and so may still honour it; "
-        "that lasts until they reach the main log again, or are restarted",
+        "that lasts until they reach the main log again, or are stopped; repeat this command to "
+        "ask them again",
         fmt::join(ended, ", "), fmt::join(nodes, ", "));
   }
   if (!user.empty() && !had_tokens) require_known(user, session);

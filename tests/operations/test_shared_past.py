@@ -4,6 +4,7 @@ import re
 
 import pytest
 
+from support import comove
 from support.cluster import frozen, wait_for
 from support.planned import PlannedCluster
 from support.small_market import ENERGY, start_feed
@@ -129,3 +130,24 @@ def test_revoke_fails_while_a_node_may_not_have_heard(cluster):
         done = cluster.run("tokens", "revoke", "--user", "dan", check=False)
     assert done.returncode and deaf["name"] in done.stderr and "Revoked" not in done.stdout
     assert "second" not in cluster.run("tokens").stdout
+
+
+def test_revoking_again_asks_the_nodes_again(cluster):
+    create_token(cluster, "twice")
+    deaf = cluster.nodes("publisher")[-1]
+    with frozen([deaf]):
+        for _ in range(2):
+            done = cluster.run("tokens", "revoke", "twice", check=False)
+            assert done.returncode and deaf["name"] in done.stderr
+    cluster.run("status", "--wait", 60, "--expect", "up")
+    assert "Revoked token twice" in cluster.run("tokens", "revoke", "twice").stdout
+    assert "no token" in cluster.run("tokens", "revoke", "twic", check=False).stderr
+
+
+def test_revoke_names_a_node_whose_port_rejects_it(cluster):
+    create_token(cluster, "walled")
+    walled = cluster.nodes("gateway")[-1]
+    file = cluster.file.with_name("walled.toml")
+    file.write_text(cluster.file.read_text().replace(walled["host"], cluster.VOID))
+    done = comove("tokens", "revoke", "walled", "--cluster", file, check=False)
+    assert done.returncode and walled["name"] in done.stderr
