@@ -11,3 +11,5 @@
 **Tests.** `test_a_thin_or_still_stock_is_matched` in `tests/e2e/test_thin_names.py`.
 
 **Cost.** While such requests come, a publisher reads that table every 2 s. The first after a pause waits for it.
+
+**Still open** for a stock that is silent for longer than the reach, as a model that tested the fix found. The table has then forgotten it, and only the gateways' prices for gaps know it. Asking for those needs a new field. A publisher's own memory of past moves was rejected: it is lost at a restart, and would hide a renamed symbol. `test_a_stock_that_is_silent_for_longer_than_the_reach_is_matched` is expected to fail.

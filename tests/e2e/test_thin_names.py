@@ -2,9 +2,11 @@
 
 import numpy as np
 import pandas as pd
+import pytest
 
 from support import LocalCluster, comove, json_lines, wait_for
 from support.api import ask, get
+from support.bugs import known_bug, promised
 from support.made_market import names_of, write_quotes
 
 OPEN = 1_700_000_040
@@ -30,12 +32,26 @@ def test_a_thin_or_still_stock_is_matched(tmp_path):
         assert get(cluster, "/v1/pnl")["books"][0]["unmatched"]["size"] == 1
 
 
-def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(tmp_path):
+@known_bug("stock silent for the reach is unmatched")
+def test_a_stock_that_is_silent_for_longer_than_the_reach_is_matched(tmp_path):
+    quoted = prices(8, 1, 290).assign(THIN=lambda it: it.iloc[:, 0].iloc[::100])
+    with LocalCluster(tmp_path / "cluster", "--step", 60, "--window", 30) as cluster:
+        cluster.run("feed", write_quotes(tmp_path / "quotes.csv", quoted))
+        wait_for(lambda: get(cluster, "/v1/range").get("last") == OPEN + 290 * 60)
+        book = ask(cluster, "PUT", "/v1/books/alpha", {"positions": {"THIN": 1}})[1]
+    with promised():
+        assert book["unmatched"]["size"] == 0
+
+
+@pytest.mark.parametrize("window", [
+    300, 400, pytest.param(30, marks=known_bug("short first window changes residuals")),
+])
+def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(tmp_path, window):
     quoted = prices(60, 3, 390)
     quoted.iloc[20:, :3] = np.nan
     path = write_quotes(tmp_path / "quotes.csv", quoted)
     flags = ["--step", 60, "--trading-time"]
-    views = ["--view", "unwinds,residual", "--view", "long,window=600"]
+    views = ["--view", "unwinds,residual", "--view", "long,window=600", "--window", window]
     with LocalCluster(tmp_path / "cluster", *flags, *views, "--searchers", 1) as cluster:
         cluster.run("feed", path)
         last = int(quoted.index[-1]) + 60
@@ -46,4 +62,6 @@ def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(tmp_path):
         return {it["version"]: it["digest"] for it in json_lines(text) if "digest" in it}
 
     replayed = comove("replay", path, *flags, "--residual", "--json", "--effort", 0.05).stdout
-    assert len(set(digests(live).values())) > 200 and digests(live) == digests(replayed)
+    assert len(set(digests(live).values())) > 200
+    with promised():
+        assert digests(live) == digests(replayed)

@@ -96,8 +96,10 @@ Version Listings::aged_to(Version version, const wire::Settings& settings) const
 }
 
 std::uint32_t Listings::count_quoted(Version version, const wire::Settings& settings) const {
-  const Version after =
-      version - std::max(settings.window(), settings.max_gap()) * wire::step_of(settings);
+  // The default window, which is a file's.
+  constexpr std::uint32_t kMostSteps = 300;
+  const std::uint32_t steps = std::max(std::min(settings.window(), kMostSteps), settings.max_gap());
+  const Version after = version - steps * wire::step_of(settings);
   return std::ranges::count_if(
       listings_, [after](const Listing& it) { return it.seen > after && it.tick.price != 0; });
 }
