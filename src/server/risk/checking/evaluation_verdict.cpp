@@ -132,7 +132,16 @@ std::optional<Verdict> Evaluation::judge(const Subject& subject, const Rights& r
 
   if (view.checker.needs_start(terms)) start_books(subject, version);
   view.checker.limit_states(limits_.bytes_for(id));
-  return view.checker.check(terms, rule.watched, book, memory.state);
+  Verdict verdict = view.checker.check(terms, rule.watched, book, memory.state);
+  if (terms.when() != wire::Rule::EVENT) return verdict;
+  // An event describes its group as it was listed, which may be before the share.
+  for (const events::Event& event : *arrival.events) {
+    if (event.listed_at > rights.hidden_until) continue;
+    std::erase_if(verdict.alerts, [&](const wire::Alert& alert) {
+      return alert.kind() == wire::Alert::BROKE_UP && alert.group() == event.group.id;
+    });
+  }
+  return verdict;
 }
 
 }  // namespace comove::risk
