@@ -35,13 +35,17 @@ std::vector<Spell> split(const std::vector<Spell>& spells, const std::vector<Run
     return gap != gaps.end() && gap->cause == Gap::Cause::kNoQuotes && gap->to == hole.to;
   };
   std::vector<Spell> parts;
+  // A spell that was cut at an end of the range may begin or end in a hole.
+  const auto keep = [&](const Spell& part) {
+    if (part.from <= part.to) parts.push_back(part);
+  };
   auto hole = holes.begin();
   for (Spell rest : spells) {
-    for (; hole != holes.end() && hole->from > rest.from; ++hole) {
-      if (hole->to >= rest.to || is_silent(*hole)) continue;
-      parts.push_back({rest.group, hole->to + step, std::exchange(rest.to, hole->from - step)});
+    for (; hole != holes.end() && hole->to >= rest.from; ++hole) {
+      if (hole->from > rest.to || is_silent(*hole)) continue;
+      keep({rest.group, hole->to + step, std::exchange(rest.to, hole->from - step)});
     }
-    parts.push_back(rest);
+    keep(rest);
   }
   return parts;
 }

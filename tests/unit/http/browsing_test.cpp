@@ -80,6 +80,17 @@ TEST_F(BrowsingTest, ASpellEndsAtEveryGapButOneWithoutQuotes) {
   EXPECT_EQ(gaps(search + "&limit=1"), "1004-1005 never computed; 1007-1007 not yet; ");
 }
 
+TEST_F(BrowsingTest, ASpellCoversNoGapInWhichItsSearchBeginsOrEnds) {
+  site.log.seal(1000);
+  for (const int version : {1000, 1001, 1008, 1009}) site.publish(to_version(version));
+  const auto spells = [&](const std::string& range) {
+    return get("/v1/groups?symbol=S0&symbol=S1&" + range).at("spells");
+  };
+  EXPECT_EQ(spells("from=1000&to=1004"), parse(R"([{"from":1000,"to":1001,"group":1}])"));
+  EXPECT_EQ(spells("from=1004&to=1009"), parse(R"([{"from":1008,"to":1009,"group":1}])"));
+  EXPECT_EQ(spells("from=1003&to=1005"), parse("[]"));
+}
+
 TEST_F(BrowsingTest, EveryUnavailableLatestIsAStaleMessage) {
   site.publish(to_version(1000));
   wire::Result& ending = site.log.endings.emplace_back();
