@@ -84,3 +84,16 @@ def test_the_schema_has_the_cause_of_each_missing_thing(cluster):
 def test_a_spreadsheet_cannot_convert_the_name_of_a_book(cluster):
     assert ask(cluster, "PUT", "/v1/books/0700", {"positions": {"D": 1}})[0] == 201
     wait_for(lambda: "\n\"'0700\"," in cluster.get("/v1/pnl?format=csv&positions=now")[1])
+
+
+def test_a_lists_past_active_symbols_stay_though_its_result_cannot_name_the_unknown(tmp_path):
+    prices = prices_of(noise(80, 3)).set_axis(["A", "B", "ZNEW"], axis=1)
+    body = {"symbols": ["A", "B", *(f"N{n}" for n in range(149)), "ZNEW"]}
+    with LocalCluster(tmp_path / "data", "--searchers", 1, "--window", 30) as running:
+        assert ask(running, "PUT", "/v1/views/mine", body)[0] < 300
+        for first, names in (0, ["A", "B"]), (40, ["A", "B", "ZNEW"]):
+            quotes = write_quotes(tmp_path / f"{first}.csv", prices[first:first + 40][names])
+            running.run("feed", quotes, "--line", "bars")
+        wait_for(lambda: ask(running, "GET", f"/v1/results/{START + 79}?view=mine")[0] == 200)
+        for step, active in (35, ["A", "B"]), (79, ["A", "B", "ZNEW"]):
+            assert get(running, f"/v1/symbols?view=mine&version={START + step}")["active"] == active

@@ -56,18 +56,19 @@ json::array sorted_names(std::vector<std::string> names) {
   return array_of(names);
 }
 
-/// A list's symbols need no slot. Its newest result, if it has one, names only some of the unknown.
-std::vector<std::string> active_in(const wire::ListView& list, std::span<const wire::Result> newest,
-                                   const std::vector<std::string>& in_log) {
-  const wire::Result& result = newest.empty() ? wire::Result::default_instance() : newest.front();
-  const auto& unknown = result.unknown_symbols();
-  const bool names_all = !newest.empty() && std::cmp_equal(unknown.size(), result.unknown_count());
-  const std::unordered_set<std::string_view> known(in_log.begin(), in_log.end());
+/// A list's symbols need no slot.
+std::vector<std::string> active_in(const wire::ListView& list,
+                                   const std::unordered_set<std::string_view>& unknown) {
   std::vector<std::string> active;
-  std::ranges::copy_if(list.symbols(), std::back_inserter(active), [&](const std::string& name) {
-    return std::ranges::count(unknown, name) == 0 && (names_all || known.contains(name));
-  });
+  std::ranges::copy_if(list.symbols(), std::back_inserter(active),
+                       [&](const std::string& name) { return !unknown.contains(name); });
   return active;
+}
+
+std::unordered_set<std::string_view> unknown_in(const Window& window) {
+  std::unordered_set<std::string_view> unknown;
+  for (const Vertex v : window.unknown()) unknown.insert(window.symbols().names[v]);
+  return unknown;
 }
 
 }  // namespace
@@ -219,16 +220,38 @@ void History::symbols(const Subject& subject, Version version, Reply reply) {
     std::ranges::move(*summary.mutable_symbols(), std::back_inserter(lists->known));
   };
   const auto make = [=] {
-    if (query->list) lists->active = active_in(*query->list, query->results, lists->known);
     json::object answer;
     answer["version"] = count(version);
     answer["symbols"] = sorted_names(std::move(lists->known));
     answer["active"] = sorted_names(std::move(lists->active));
     return screen::compact(answer);
   };
+  const auto find_active = [=, this] {
+    if (!query->list) return compute(query, make);
+    if (query->results.empty()) {
+      // Before its first result only the log's symbols can say.
+      const std::unordered_set<std::string_view> known(lists->known.begin(), lists->known.end());
+      lists->active.assign(query->list->symbols().begin(), query->list->symbols().end());
+      std::erase_if(lists->active, [&](const std::string& name) { return !known.contains(name); });
+      return compute(query, make);
+    }
+    const wire::Result& result = query->results.front();
+    if (const auto& named = result.unknown_symbols();
+        std::cmp_equal(named.size(), result.unknown_count())) {
+      lists->active = active_in(*query->list, {named.begin(), named.end()});
+      return compute(query, make);
+    }
+    // The result names only the first of the unknown. Its window has them all.
+    const auto from_window = [=, list = query->list](const Scene& scene) {
+      lists->active = active_in(*list, unknown_in(scene.window()));
+      return Answer{.text = make()};
+    };
+    query->is_lent = true;
+    ask(subject, to_version(result.version()),
+        {{}, from_window, {[=, this](Answer answer) { finish(query, std::move(answer)); }}});
+  };
   const auto read_summary = [=, this] {
-    query->reading =
-        archive_.summary(take_summary, then(query, [=, this] { compute(query, make); }));
+    query->reading = archive_.summary(take_summary, then(query, find_active));
   };
   const auto check_kept = [=, this] {
     if (lists->has_step || version == Version{}) return read_summary();
