@@ -21,5 +21,7 @@ On a real cluster, a list that had the id 1 was dropped, 16,600 others came and 
 **Cost.** Ids after a restore have two more digits: nine after an hour's loss, ten after a day's. Feeding 5,000 steps took 15 and 27 s against 17 s, on a machine
 with a load of 90, so no difference could be seen.
 
-**Left.** It rests on the clocks of the old and the new gateways agreeing to within the time between them. A version that the backup had sealed and not answered
-is answered with the old floor in a view of the whole market. That gives the same ids to the same window's groups, but a search may find other chance groups in it. This was not seen.
+**Left.** It rests on the clocks of the old and the new gateways agreeing to within the time between them.
+
+**A wrong guess.** A version that the backup had sealed and not answered has the old floor. That seemed harmless, as the same window gives the same groups. But the lost
+end may have skipped that window, and [a tester showed it](bugs/group-ids-used-again.md). So the leader now lifts new ids to the floor as it logs a result.

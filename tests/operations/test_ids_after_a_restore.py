@@ -1,10 +1,12 @@
 """A restored log gives no group an id that its lost end gave to another."""
 
 import json
+import shutil
 from pathlib import Path
 
 from operations.test_restoring import answer, back_up, put_back
 from support import wait_for
+from support.cluster import frozen
 from support.made_market import START, link, names_of, noise, prices_of, write_quotes
 from support.planned import PlannedCluster
 from support.users import create_token
@@ -70,3 +72,31 @@ def test_a_lost_list_that_is_made_again_before_the_feed_resumes_gets_unused_ids(
         cluster.run("status", "--wait", 60, "--expect", "up")
         cluster.run("tokens", "reinstate", "--all")
         assert id_in_new_list() > lost + 1000
+
+
+def test_versions_that_the_backup_had_sealed_and_not_answered_get_unused_ids(
+        tmp_path: Path) -> None:
+    with PlannedCluster(tmp_path / "cluster", "--window", 10, "--min-moves", 5) as cluster:
+        token = create_token(cluster, "ann", "--user", "ann", "--rights", "read")
+        returns = noise(20, 30)
+        link(returns, OLD, 0.99)
+        with frozen(cluster.nodes("judge")):
+            cluster.spawn("feed", write_quotes(tmp_path / "all.csv", prices_of(returns)))
+            leader = wait_for(lambda: [node for node in cluster.nodes("gateway")
+                                       if node["leader"] and node["version"] == START + 20])[0]
+            with frozen([leader]):
+                shutil.copytree(cluster.folder / leader["host"] / leader["name"],
+                                cluster.folder / "backup")
+
+        def ids() -> list[int]:
+            path = f"/v1/results/{START + 20}"
+            result = wait_for(
+                lambda: (got := answer(cluster, "GET", path, token)).status == 200 and got)
+            return [group["id"] for group in json.loads(result.body)["groups"]]
+
+        lost = ids()
+        put_back(cluster, 1)
+        cluster.found()
+        cluster.run("status", "--wait", 60, "--expect", "up")
+        cluster.run("tokens", "reinstate", "--all")
+        assert min(ids()) > max(lost) + 1000

@@ -75,11 +75,29 @@ TEST_F(Floor, IsAboveAllThatAnEarlierRestoreOfTheSameBackupHasGiven) {
   }
 }
 
+TEST_F(Floor, LiftsTheNewGroupsOfAResultAndNoOthers) {
+  wire::Result result;
+  result.set_version(100);
+  result.set_next_group_id(5);
+  for (const auto& [id, since] : {std::pair{3, 100}, {1, 90}, {4, 100}}) {
+    wire::Group& group = *result.add_groups();
+    group.set_id(id);
+    group.set_since(since);
+  }
+  EXPECT_FALSE(lift_ids(result, 3));
+  EXPECT_TRUE(lift_ids(result, 10'000));
+  const auto has_id = [](std::uint64_t id) { return testing::Property(&wire::Group::id, id); };
+  EXPECT_THAT(result.groups(), testing::ElementsAre(has_id(10'000), has_id(1), has_id(10'001)));
+  EXPECT_EQ(result.next_group_id(), 10'002);
+}
+
 TEST_F(Floor, IsRaisedOnceForARestore) {
   GroupIds ids;
   EXPECT_FALSE(ids.raise_floor(ledger, kNow));
   ids.set_restored(7);
+  EXPECT_TRUE(ids.awaits_floor(ledger));
   make(ids.raise_floor(ledger, kNow + 1s).value());
+  EXPECT_FALSE(ids.awaits_floor(ledger));
   EXPECT_GT(ledger.lists().first_id(), 100'000);
   EXPECT_FALSE(ids.raise_floor(ledger, kNow + 2s));
 }

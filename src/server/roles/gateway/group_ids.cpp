@@ -50,11 +50,24 @@ wire::CatalogChange floor_above(std::uint64_t id, std::string_view identity, con
 
 }  // namespace
 
+bool lift_ids(wire::Result& result, std::uint64_t floor) {
+  const auto is_new = [&](const wire::Group& group) { return group.since() == result.version(); };
+  std::uint64_t lowest = result.next_group_id();
+  for (const wire::Group& group : result.groups()) {
+    if (is_new(group)) lowest = std::min(lowest, group.id());
+  }
+  if (lowest >= floor) return false;
+  for (wire::Group& group : *result.mutable_groups()) {
+    if (is_new(group)) group.set_id(group.id() + floor - lowest);
+  }
+  result.set_next_group_id(result.next_group_id() + floor - lowest);
+  return true;
+}
+
 std::optional<wire::CatalogChange> GroupIds::raise_floor(const Ledger& ledger, UnixNanos now,
                                                          const wire::CatalogChange& next) {
   const std::string identity = wire::format_identity(restored_.value_or(0));
-  const wire::CatalogEntry* last = ledger.catalog().find(kKey);
-  if (restored_ && (last == nullptr || !last->value().ends_with(identity))) {
+  if (awaits_floor(ledger)) {
     // The floor is rounded up and allows for a burst. That time is spent, or a second restore of
     // the same backup could come to the same floor.
     spent_until_ = now + 2 * kBurst + static_cast<int>(wire::kGroupIdBlock) * kTimeOfAnId;
@@ -63,6 +76,12 @@ std::optional<wire::CatalogChange> GroupIds::raise_floor(const Ledger& ledger, U
   const std::uint64_t forgotten = ledger.lists().highest_id_forgotten_by(next);
   if (forgotten <= std::max<std::uint64_t>(ledger.lists().first_id(), 1)) return std::nullopt;
   return floor_above(ledger.lists().highest_id(), identity, ledger);
+}
+
+bool GroupIds::awaits_floor(const Ledger& ledger) const {
+  const wire::CatalogEntry* last = ledger.catalog().find(kKey);
+  return restored_ &&
+         (last == nullptr || !last->value().ends_with(wire::format_identity(*restored_)));
 }
 
 std::optional<Duration> GroupIds::wait(UnixNanos now) const {

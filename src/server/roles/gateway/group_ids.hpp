@@ -11,6 +11,11 @@
 
 namespace comove {
 
+/// Moves the ids of an unfolded result's new groups, and its next id, up to the floor. Its judge
+/// has gone by the floor of its step, which may be older than a restore. Returns whether it moved
+/// them.
+bool lift_ids(wire::Result& result, std::uint64_t floor);
+
 /// A leader's part in that. It never seals faster than one possible id in each kTimeOfAnId, so the
 /// time that a restore has lost bounds the ids that it has lost.
 class GroupIds {
@@ -24,6 +29,9 @@ class GroupIds {
   /// The change that raises the floor, if one must come before the next seal, or before `next`.
   std::optional<wire::CatalogChange> raise_floor(const Ledger& ledger, UnixNanos now,
                                                  const wire::CatalogChange& next = {});
+
+  /// Whether the floor has yet to be raised for a restore.
+  bool awaits_floor(const Ledger& ledger) const;
 
   /// How long the next seal must wait, if at all.
   std::optional<Duration> wait(UnixNanos now) const;
