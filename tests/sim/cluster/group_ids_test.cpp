@@ -9,25 +9,20 @@ namespace {
 using IdsAfterARestore = Seeded;
 
 TEST_P(IdsAfterARestore, AreAboveTheFloorThoughTheirStepsAreOlderThanIt) {
-  Scenario scenario(GetParam(), {.gateways = 3});
+  // The line ends, so there is no seal after the restore.
+  const UnixNanos closes = World::kStart + 20s;
+  Scenario scenario(GetParam(),
+                    {.gateways = 3, .lines = {{.opens = World::kStart, .closes = closes}}});
   World& world = scenario.world;
   const Cluster& cluster = scenario.deployment.cluster();
   ASSERT_TRUE(scenario.settle(10s)) << scenario.describe();
   for (const NodeSpec* judge : cluster.with_role(RoleKind::kJudge)) {
-    world.machine(judge->name).kill();
+    scenario.faults.inject(Fault::kKill, judge->name, closes + 10s - world.true_time());
   }
-  world.run_for(world.between(3s, 15s));
-  // With no quotes there is no seal after the restore.
-  for (const char* host : {"producer-0", "producer-1", "producer-2", "producer-3"}) {
-    world.machine(host).kill();
-  }
-  world.run_for(3s);
+  world.run_for(closes + world.between(3s, 10s) - world.true_time());
   const UnixNanos restored_at = world.true_time();
   scenario.deployment.restore();
-  for (const NodeSpec* judge : cluster.with_role(RoleKind::kJudge)) {
-    world.machine(judge->name).reboot();
-  }
-  world.run_for(15s);
+  world.run_for(20s);
   ASSERT_TRUE(scenario.read_back());
 
   int late = 0;
