@@ -12,4 +12,4 @@
 
 **Cost.** After the upgrade, a reader of a view that has changed since it was shared loses the history before that change. The owner keeps all of it. A reader's results are searched for `since`, and copied if it is too early. Answers about a shared view's past are no longer sent compressed.
 
-**Found again** by a model that tested the fix. An event just after the share gave the size and sample of a group from before it. A reader now gets no event whose `listed_at` is hidden, in history, reports or results. The index's files keep all events, since they serve everyone. See `SharedSince.LeavesOutTheEventsOfEarlierListings`.
+**Found again** by a model that tested the fix. An event just after the share gave the size and sample of a group from before it. A reader now gets no event whose `listed_at` is hidden, in history, reports or results, and a rule raises no alert for it. The index's files keep all events, since they serve everyone. See `SharedSince.LeavesOutTheEventsOfEarlierListings` and `test_a_reader_is_not_told_of_a_group_as_it_was_before_the_share`.

@@ -4,8 +4,9 @@ import re
 
 import pytest
 
-from support import comove
+from support import comove, json_lines
 from support.cluster import frozen, wait_for
+from support.made_market import link, names_of, noise, prices_of, write_quotes
 from support.planned import PlannedCluster
 from support.small_market import ENERGY, start_feed
 from support.users import ask, create_token, open_stream, publishers, user
@@ -151,3 +152,32 @@ def test_revoke_names_a_node_whose_port_rejects_it(cluster):
     file.write_text(cluster.file.read_text().replace(walled["host"], cluster.VOID))
     done = comove("tokens", "revoke", "walled", "--cluster", file, check=False)
     assert done.returncode and walled["name"] in done.stderr
+
+
+def test_a_reader_is_not_told_of_a_group_as_it_was_before_the_share(tmp_path):
+    returns = noise(600, 30)
+    link(returns, slice(0, 12), 0.95, until=200)
+    prices = prices_of(returns)
+    quotes = write_quotes(tmp_path / "quotes.csv", prices)
+    flags = "--window", 60, "--min-moves", 5, "--trading-time"
+    events = json_lines(comove("replay", quotes, "--events", "--json", *flags).stdout)
+    (cut,) = [it["version"] - 6 for it in events if it["kind"] == "broke_up"]
+    with PlannedCluster(tmp_path / "cluster", *flags) as own:
+        ann, bob = user(own, "ann"), user(own, "bob")
+        ann("PUT", "/v1/views/all", {"symbols": names_of(30)})
+        own.run("feed", write_quotes(tmp_path / "past.csv", prices.loc[:cut - 1]))
+        wait_for(lambda: ann("GET", f"/v1/results/{cut - 1}?view=all")[0] == 200)
+        ann("PUT", "/v1/views/all", {"symbols": names_of(30), "shares": ["user:bob"]})
+        rule = {"when": "event", "events": ["broke_up"], "view": "all@user:ann"}
+        assert [it("PUT", "/v1/rules/mine", rule)[0] for it in (bob, ann)] == [201, 201]
+        own.spawn("feed", write_quotes(tmp_path / "live.csv", prices.loc[cut:]), "--live-from", cut)
+
+        def break_ups(ask_as, what, query=""):
+            found = ask_as("GET", f"/v1/{what}{query}")[1][what]
+            return [it for it in found if it["kind"] == "broke_up"]
+
+        version = wait_for(lambda: break_ups(ann, "alerts"))[0]["version"]
+        wait_for(lambda: bob("GET", f"/v1/results/{version + 2}?view=all@user:ann")[0] == 200)
+        query = f"?view=all@user:ann&from={version}&to={version}"
+        assert break_ups(ann, "events", query)
+        assert break_ups(bob, "events", query) == break_ups(bob, "alerts") == []
