@@ -266,6 +266,7 @@ options that lost.
 | [same-quotes](same-quotes.md) | Knowing the same quotes in another form |
 | [the-catalogs-door](the-catalogs-door.md) | The catalog's door |
 | [two-readers-of-positions](two-readers-of-positions.md) | Two readers of positions, and one set of cases |
+| [bug-round-1](bug-round-1.md) | What the first bugs of 0.9.0 taught, and what is left |
 
 ## Not in the product
 
@@ -1027,3 +1028,10 @@ Those that are still open are in the README's known issues.
 | [watch-did-not-sync-its-output](bugs/watch-did-not-sync-its-output.md) | `watch` synced its position, and not its output |
 | [what-the-first-rows-lack](bugs/what-the-first-rows-lack.md) | What a file's first rows lacked was ignored for good |
 | [with-and-against-reversed](bugs/with-and-against-reversed.md) | With and against were reversed |
+| [chart-fails-on-small-clusters-and-upgrades](bugs/chart-fails-on-small-clusters-and-upgrades.md) | The chart failed on small clusters, through upgrades and with full disks |
+| [first-verdicts-hid-outages](bugs/first-verdicts-hid-outages.md) | The first form of the verdicts hid three outages, and told too much |
+| [full-table-kept-a-wrong-split](bugs/full-table-kept-a-wrong-split.md) | A full table of splits kept a wrong one for good |
+| [quick-restart-skipped-rules-on-gains](bugs/quick-restart-skipped-rules-on-gains.md) | A publisher's quick restart made rules on gains skip a version |
+| [site-restored-alone-leaves-the-archive](bugs/site-restored-alone-leaves-the-archive.md) | A site that is restored alone leaves the archive (open) |
+| [site-with-another-step](bugs/site-with-another-step.md) | A site with another step acknowledged quotes that could never count |
+| [void-cursor-of-a-line-without-a-place](bugs/void-cursor-of-a-line-without-a-place.md) | A void cursor could not be set once its line had lost its place |
