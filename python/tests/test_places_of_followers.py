@@ -144,6 +144,20 @@ def test_results_that_were_queued_through_a_restore_are_not_kept(cluster, client
     assert kept() == {each["version"]: each["digest"] for each in stored}
 
 
+def test_a_follower_that_is_held_at_its_first_message_gives_no_void_result(cluster):
+    store(cluster, range(20))
+    leader = back_up(cluster)
+    wait_for(lambda: all(node["version"] == START + 20 for node in cluster.nodes("publisher")))
+    stream = comove.follow(cluster.file, after=START + 20, position=cluster.folder / "position")
+    assert isinstance(next(stream), comove.Stale)
+    store(cluster, range(20, 30))
+    wait_for(lambda: cluster.node("publisher-1")["version"] == START + 30)
+    put_back(cluster, leader)
+    store(cluster, range(20, 40), "ABCD")
+    first = next(each for each in stream if isinstance(each, comove.Result))
+    assert (first.version, first.instruments) == (START + 21, 4)
+
+
 @CLIENTS
 def test_years_without_quotes_are_passed_at_once(cluster, client):
     store(cluster, range(100))

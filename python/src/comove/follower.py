@@ -56,12 +56,13 @@ def _until_restored(
     history: "_History", stream: Iterator[Message], saved: "_Position | None"
 ) -> Iterator[Message | Restored]:
     """No restore can happen without a break in the results, so only those lead to a check."""
-    is_in_doubt = True
+    is_in_doubt, is_of_any_log = True, False
     for message in stream:
         came_at = time.monotonic()
         is_in_doubt |= not isinstance(message, Result)
         if isinstance(message, Stale):
-            # It goes first, since history may be out too.
+            # It goes first, since history may be out too. A restore may pass while it is handled.
+            is_of_any_log |= saved is not None and not saved.log
             yield message
             if message.reason in OUTAGES or not saved:
                 continue
@@ -92,6 +93,8 @@ def _until_restored(
         if saved and saved.version is None:
             # Or a crash would make it start anew, at a later version.
             saved.rewind((message.first if isinstance(message, Skipped) else message.version) - 1)
+        if is_of_any_log:
+            return
         if saved and isinstance(message, Result):
             message = aged(message, time.monotonic() - came_at)
         try:
