@@ -25,6 +25,7 @@ So a first fix was right far less often than its own tests said. The fixes that 
 | `test_a_rule_is_made_alerts_*`, `test_retention_at_a_site_*` | Unknown. They passed 24 and 8 runs at a load of about 100. | Nothing |
 | `test_a_cluster_has_the_same_figures_whatever_restarts[1]` | Once, at a load of 150, the last result lacked `usual_days`. A guess: the second judge answered before it had read the past. | Nothing |
 | `test_prices_that_stand_still_after_a_restart_*`, `test_a_thousand_accounts_*` | Once each, at that load. The first met `no quotes`, as after a restart of over 10 s. The second's script passed 30 s. | Nothing |
+| `test_every_client_leaves_a_starved_publisher`, `test_the_member_under_the_pointer_*` | Once each, at a load of 250. In the first, all three publishers went stale and versions were skipped. The second is untraced. | Nothing |
 
 ## What the fixes cost
 
