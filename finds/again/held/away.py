@@ -1,0 +1,11 @@
+from operator_tools_rig import *
+c=Cluster(); a,b=folder(),folder(); c.run("archive","set","--to",a,"--to",b,"--every",1); now=int(time.time())
+c.run("feed",quotes_file(now-900,10,names("A"))); c.run("backup","--to",folder()); time.sleep(2); c.kill()
+old=folder()/"g"; shutil.move(c.dir/"gateway-1",old)
+for n in c.gateways: shutil.rmtree(c.dir/n,ignore_errors=True)
+os.rename(b,f"{b}.x"); os.mkdir(b)
+print(c.run("restore","--from",old,"--take-over","--accept-loss","--data",c.dir,check=False).said)
+c.start(*c.nodes); print(c.run("gateways","found","--wait",15).said); c.ready()
+c.run("feed",quotes_file(now-800,10,names("A")),"--line","x"); time.sleep(4); print("mount point:",os.listdir(b))
+shutil.rmtree(b); os.rename(f"{b}.x",b); c.run("feed",quotes_file(now-700,10,names("A")),"--line","y")
+print(bool(within(70,lambda: len({comove("archive","verify","--from",p,check=False).said[:36] for p in (a,b)})==1)), [comove("archive","verify","--from",p,check=False).said for p in (a,b)], c.run("archive","show").said)

@@ -1,0 +1,3 @@
+from loss_case import *
+NEW = firm_rig.COMOVE
+run(OLD, NEW, flags=())
