@@ -6,7 +6,7 @@ Session 1 of the bug round. All fixers and testers were models.
 
 Three testers worked on 0.8.0 for 35 to 45 minutes each, and found 26 bugs that were not on record. Seven fixers took the known ones beside them.
 Seven further testers then had 10 to 25 minutes each with the fixes, and made over 50 finds. About half were regressions that the fixes had caused, and those were mended or undone.
-So a first fix was right far less often than its own tests said. The fixes that followed those finds have had one tester, who found six more, five of them regressions, or none.
+So a first fix was right far less often than its own tests said. Three more testers took the fixes that followed, and made 14 finds, ten of them regressions. The last three of those to be mended have had no tester.
 
 | Habit | Example |
 |---|---|
@@ -44,7 +44,8 @@ These are single runs on a busy machine. Each bug's file has more.
 The README has the open bugs. These were seen once or found by reading, and have no test.
 
 - **Books:** a request without `Seen-Revision` that is delayed before any publisher reads it can undo a later one. A disk with no byte free did not recover within 40 s of a limit. `gateways found` on an old folder does not check its `attachments-*` files.
-- **Rules:** a sender that gets no results sees no lag, and one that alone cannot reach a destination keeps the job. A lost page of alerts is only logged. `market closed` is untried over weekends and holidays. A rule on `broke_up` in a view without break-ups seems silent. A rule whose steps begin inside a misprint counts its correction.
+- **Rules:** a sender that gets no results sees no lag, and one that alone cannot reach a destination keeps the job. A lost page of alerts is only logged. `market closed` is untried over weekends and holidays. A rule on `broke_up` in a view without break-ups seems silent. A rule whose steps begin inside a misprint counts its correction. Twice, on overloaded cores just after history was loaded, owners were told `warming up` in place of losses.
 - **The archive:** moving it only warns of displaced states. After a site is founded anew, `verify` passes a backup that `restore` refuses. `--displaced --take-over` drops the second place. A drill's trial feed reaches any real site in its file. The chart cannot take over 900,000 bytes of names.
 - **Files and Kafka:** an overlap of under a five-thousandth of a large folder escapes the check for copies. A jump across a night of minute bars still only warns. A multiplier headed "No. per lot" is ignored. After an upgrade, a topic with two prices can give the wrong one until a message has only the other. The readers grew by about 1,200 lines.
+- **Newly refused, though 0.8.0 read them:** a column `isin` or `s` below `instrument=spot/`; `GC=F_1d.csv` and `000001_1.csv`; `q.csv` beside a `q.jsonl` of other symbols; overlapping `data-0` and `data-1` in Parquet; Quantity and Price beside Beta or Volume; "Market Value (EOD)"; "Allocation Drift".
 - **Results:** the root relay still waits for a cut-off correlator after a restore. Desktop notices give a burst's newest alert.
