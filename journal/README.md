@@ -1036,3 +1036,5 @@ Those that are still open are in the README's known issues.
 | [site-with-another-step](bugs/site-with-another-step.md) | A site with another step acknowledged quotes that could never count |
 | [void-cursor-of-a-line-without-a-place](bugs/void-cursor-of-a-line-without-a-place.md) | A void cursor could not be set once its line had lost its place |
 | [lost-versions-had-no-quotes](bugs/lost-versions-had-no-quotes.md) | Versions that a restore has lost "had no quotes" (open) |
+| [conflated-prices-pass-for-a-close](bugs/conflated-prices-pass-for-a-close.md) | Prices that come every ten seconds pass for a closed market |
+| [newest-result-lacks-usual-days](bugs/newest-result-lacks-usual-days.md) | After a restart, a later result can lack `usual_days` that an earlier one had |

@@ -6,7 +6,7 @@ Session 1 of the bug round. All fixers and testers were models.
 
 Three testers worked on 0.8.0 for 35 to 45 minutes each, and found 26 bugs that were not on record. Seven fixers took the known ones beside them.
 Seven further testers then had 10 to 25 minutes each with the fixes, and made over 50 finds. About half were regressions that the fixes had caused, and those were mended or undone.
-So a first fix was right far less often than its own tests said. The fixes that followed those finds have had one tester, who found six more, five of them regressions, or none.
+So a first fix was right far less often than its own tests said. Three more testers took the fixes that followed, and made 14 finds, ten of them regressions. The last three of those to be mended have had no tester.
 
 | Habit | Example |
 |---|---|
@@ -23,7 +23,7 @@ So a first fix was right far less often than its own tests said. The fixes that 
 | `RestingJudges`, `SabotagedHolds` | One counted from amid a version, and one bit only with a long draw. Any change of timing moved them. | Mended, and read by a tester. |
 | `test_a_view_that_only_the_log_knows_*` | It asked another publisher than its stream's. | It waits for that one. |
 | `test_a_rule_is_made_alerts_*`, `test_retention_at_a_site_*` | Unknown. They passed 24 and 8 runs at a load of about 100. | Nothing |
-| `test_a_cluster_has_the_same_figures_whatever_restarts[1]` | Once, at a load of 150, the last result lacked `usual_days`. A guess: the second judge answered before it had read the past. | Nothing |
+| `test_a_cluster_has_the_same_figures_whatever_restarts[1]` | [A result lacks `usual_days`](bugs/newest-result-lacks-usual-days.md) in 3 to 6% of runs under load, in 0.8.0 too. | Nothing |
 | `test_prices_that_stand_still_after_a_restart_*`, `test_a_thousand_accounts_*` | Once each, at that load. The first met `no quotes`, as after a restart of over 10 s. The second's script passed 30 s. | Nothing |
 | `test_every_client_leaves_a_starved_publisher`, `test_the_member_under_the_pointer_*` | Once each, at a load of 250. In the first, all three publishers went stale and versions were skipped. The second is untraced. | Nothing |
 
@@ -44,7 +44,8 @@ These are single runs on a busy machine. Each bug's file has more.
 The README has the open bugs. These were seen once or found by reading, and have no test.
 
 - **Books:** a request without `Seen-Revision` that is delayed before any publisher reads it can undo a later one. A disk with no byte free did not recover within 40 s of a limit. `gateways found` on an old folder does not check its `attachments-*` files.
-- **Rules:** a sender that gets no results sees no lag, and one that alone cannot reach a destination keeps the job. A lost page of alerts is only logged. `market closed` is untried over weekends and holidays. A rule on `broke_up` in a view without break-ups seems silent. A rule whose steps begin inside a misprint counts its correction.
+- **Rules:** a sender that gets no results sees no lag, and one that alone cannot reach a destination keeps the job. A lost page of alerts is only logged. `market closed` is untried over weekends and holidays. A rule on `broke_up` in a view without break-ups seems silent. A rule whose steps begin inside a misprint counts its correction. Twice, on overloaded cores just after history was loaded, owners were told `warming up` in place of losses.
 - **The archive:** moving it only warns of displaced states. After a site is founded anew, `verify` passes a backup that `restore` refuses. `--displaced --take-over` drops the second place. A drill's trial feed reaches any real site in its file. The chart cannot take over 900,000 bytes of names.
 - **Files and Kafka:** an overlap of under a five-thousandth of a large folder escapes the check for copies. A jump across a night of minute bars still only warns. A multiplier headed "No. per lot" is ignored. After an upgrade, a topic with two prices can give the wrong one until a message has only the other. The readers grew by about 1,200 lines.
+- **Newly refused, though 0.8.0 read them:** a column `isin` or `s` below `instrument=spot/`; `GC=F_1d.csv` and `000001_1.csv`; `q.csv` beside a `q.jsonl` of other symbols; overlapping `data-0` and `data-1` in Parquet; Quantity and Price beside Beta or Volume; "Market Value (EOD)"; "Allocation Drift".
 - **Results:** the root relay still waits for a cut-off correlator after a restore. Desktop notices give a burst's newest alert.

@@ -26,3 +26,9 @@ A second model tested it, and 0.8.0 had read all of these rightly. Their tests a
 
 We did not let the sample decide between a folder and a column: two files of one table could then name one symbol or venue differently.
 Three million trades in ten venues' folders take 0.97 to 1.06 s of processor time to `read`, against 0.86 to 0.92 s in 0.8.0, in three alternating runs on a busy machine.
+
+## What that broke in turn
+
+A third model found that `TS,BP,AP` below `symbol=AAPL` now passed for a wide table of two stocks. Parquet below a symbol's folder is long again, as in 0.8.0, and so is text that has headings of prices.
+It also found `5.csv`, `7203.csv` and a lone `btcusdt.csv` still named `spot`. No rule on the name can tell `btcusdt` from `quotes`, so the key decides: unless it says symbol or ticker, a text file with any other name stops the job.
+`instrument=XOM/quotes.csv` now needs a flag, and 0.8.0 gave it a wrong symbol. The tests are `HeadingsOfPricesInCapitals...`, `AKeyDoesNotHideTheSymbolsInNames` and `test_short_headings_below_*`. No further tester has tried these two fixes.

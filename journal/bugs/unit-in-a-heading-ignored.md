@@ -11,3 +11,5 @@
 **More cases,** found by a tester (a model): a unit in a footnote or as the currency `kEUR`, in both readers, and `USD mln`, GBX beside a base currency and a constant `Ccy Rate` on the screen. Each is now refused or asked about, and is in `tests/browser/test_one_reading.py`.
 
 That fix read footnotes as it reads titles, and another tester found it refusing "4:05 p.m." and "$500,000", while it missed a remark under the headings. Every remark is now searched, for a unit's word with no number before it.
+
+A third tester found that this let "in 1,000 USD", "x1000", "£m" and "GBp" through, and a negative row `INTEREST` vouch for signs. Those words are now listed too. It remains a list, so others will get through.

@@ -58,7 +58,7 @@ constexpr std::string_view kTotals = " total totals subtotal sum gesamt summe zw
 constexpr std::string_view kDoubtfulTickers = " TOTAL CASH USD EUR GBP ";
 constexpr std::string_view kNoStocks =
     " fee fees fx forward dollar accrued margin loan tax expenses payable payables liabilities "
-    "other ";
+    "other interest commission commissions financing ";
 constexpr std::string_view kDerivatives = " put call option options opt warrant ";
 
 bool is_chosen(const std::vector<Choice>& choices, const Row& row) {
@@ -89,9 +89,10 @@ bool is_negative(const std::string& percentage) {
 /// A remark may be prose, in which "p.m." and "$1 million" are no units.
 bool speaks_of_unit(const std::string& remark) {
   static const std::regex unit{
-      R"((^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b)",
+      R"((^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm|gbx)\b)",
       std::regex::icase};
-  return std::regex_search(remark, unit);
+  static const std::regex hundredths{R"(\b(GBp|ZAc)\b)"};
+  return std::regex_search(remark, unit) || std::regex_search(remark, hundredths);
 }
 
 /// As RELIANCE and "XOM US Equity" may be, and "Accrued fees" and "FX Forward" are not.

@@ -27,6 +27,8 @@ UNITS = [
     "USD mln\nSymbol,Value\nXOM,12.5\nCVX,-8\n",
     "Symbol,Value\nXOM,12.5\nCVX,-8\nAll values in USD thousands\n",
     "Symbol,Value\nIn thousands of USD\nXOM,12.5\nCVX,-8\n",
+    *(f'Symbol,Value\nXOM,12.5\nCVX,-8\n"Values {unit}"\n'
+      for unit in ("in 1,000 USD", "x1000", "in 1000s", "in £m", "in €k", "in GBp", "in MM")),
 ]
 PLAIN = [
     f"Symbol,Quantity,Price (USD)\n{SHARES}",
@@ -65,6 +67,7 @@ def offer_signed(page, text):
     (WEIGHTS.format("") + FEES, WEIGHTS.format("-") + FEES),
     (WEIGHTS.format("") + FEES, WEIGHTS.format("~") + FEES),
     (WEIGHTS.format("") + "FX Forward,,-12,\n", WEIGHTS.format("~") + "FX Forward,,-12,\n"),
+    (WEIGHTS.format("") + "INTEREST,,-12,\n", WEIGHTS.format("~") + "INTEREST,,-12,\n"),
 ])
 def test_a_confirmation_covers_no_file_that_may_hide_shorts(
         page, market, tmp_path, monday, tuesday):

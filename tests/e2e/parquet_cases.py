@@ -233,6 +233,13 @@ def test_a_folder_does_not_hide_a_column_that_changes(tmp_path):
     assert read(file, "--symbol-column", "pair").split()[2] == f"{START},B,2,2"
 
 
+def test_short_headings_below_a_symbols_folder_are_no_symbols(tmp_path):
+    (tmp_path / "symbol=XOM").mkdir()
+    file = tmp_path / "symbol=XOM/part-0.parquet"
+    pq.write_table(pa.table({"TS": [START], "BP": [100], "AP": [101]}), file)
+    assert read(file).split()[1:] == [f"{START},XOM,100,101"]
+
+
 def test_only_what_comove_wrote_is_taken_for_its_own(tmp_path):
     frame = ticks(symbols=["XOM  "]).rename(columns={"time": "ts"}).drop(columns="size")
     frame.to_parquet(tmp_path / "padded.parquet")

@@ -127,8 +127,13 @@ TEST_F(Paths, FoldersOfTimesOrOfOtherSymbolsNeedNone) {
 TEST_F(Paths, AKeyDoesNotHideTheSymbolsInNames) {
   EXPECT_THAT(error_of(write("instrument=spot/BTCUSDT.csv", ticks(100))),
               HasSubstr("and the file's name"));
-  write("small/instrument=spot/btc.csv", ticks(100));
-  write("small/instrument=spot/eth.csv", ticks(7));
+  for (const char* file : {"instrument=spot/5.csv", "instrument=spot/btcusdt.csv",
+                           "pair=SPOT/7203.csv", "symbol=index/^GSPC.csv"}) {
+    EXPECT_THAT(error_of(write(file, ticks(100))), HasSubstr("and the file's name")) << file;
+  }
+  EXPECT_THAT(read(write("instrument=A/part-0.csv", ticks(100))), Each(HasSubstr(" A ")));
+  write("small/symbol=spot/btc.csv", ticks(100));
+  write("small/symbol=spot/eth.csv", ticks(7));
   EXPECT_THAT(error_of(folder / "small"), HasSubstr("their names differ"));
   EXPECT_THAT(read(write("symbol=A/quotes.csv", ticks(100))), Each(HasSubstr(" A ")));
   options.symbol_pattern = "([a-z]+).csv";
@@ -147,6 +152,13 @@ TEST_F(Paths, AKeyDoesNotHideTheFilesOwnColumn) {
 TEST_F(Paths, AWideTableStaysWideBelowASymbol) {
   EXPECT_THAT(read(write("symbol=SPY/members.csv", "ts,A,B\n1739284200,1,50\n")),
               ElementsAre("1739284200 A 1 1", "1739284200 B 50 50"));
+}
+
+TEST_F(Paths, HeadingsOfPricesInCapitalsAreNoTickersBelowASymbol) {
+  EXPECT_THAT(read(write("symbol=A/part-0.csv", "TS,BP,AP\n1739284200,1,2\n")),
+              ElementsAre("1739284200 A 1 2"));
+  EXPECT_THAT(read(write("symbol=B/part-0.csv", "TIME,LAST,VOL\n1739284200,1,50\n")),
+              ElementsAre("1739284200 B 1 1"));
 }
 
 TEST_F(Paths, TradesOfVenuesAreOneSeriesUnlessTheirPricesLieApart) {

@@ -38,7 +38,7 @@ export const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
 const WEIGHT = /weight|allocation|(%|pct|percent).*(nav|aum|portfolio|fund|assets)|exposure *\(?%/i;
 const SIGNED_ANYWAY = /p&l|pnl|active|relative|return|change|chg|gain|contrib/i;
 const NO_STOCK =
-  /\b(fees?|fx|forward|dollar|accrued|margin|loan|tax|expenses|payables?|liabilities|other)\b/i;
+  /\b(fees?|fx|forward|dollar|accrued|margin|loan|tax|expenses|payables?|liabilities|other|interest|commissions?|financing)\b/i;
 
 /** @param {string} heading */
 const isWeight = (heading) => WEIGHT.test(heading) && !SIGNED_ANYWAY.test(heading);

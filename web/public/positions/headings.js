@@ -70,7 +70,8 @@ export const speaksOfUnit = (text) => UNIT.test(text);
 
 /** A remark may be prose, in which "p.m." and "$1 million" are no units. */
 const REMARK_OF_UNIT =
-  /(^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b/i;
+  /(^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm|gbx)\b/i;
+const HUNDREDTHS = /\b(GBp|ZAc)\b/;
 
 /**
  * The cells of its titles that do and are no mere figures, and such remarks among its rows.
@@ -86,7 +87,8 @@ export function unitsIn({ titles, rows }) {
     ),
     ...remarks
       .flat()
-      .filter((remark) => /\p{L}.*\s|000s/u.test(remark) && REMARK_OF_UNIT.test(remark)),
+      .filter((remark) => /\p{L}.*\s|000s/u.test(remark))
+      .filter((remark) => REMARK_OF_UNIT.test(remark) || HUNDREDTHS.test(remark)),
   ];
 }
 

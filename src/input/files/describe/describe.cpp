@@ -266,23 +266,31 @@ bool is_first_of_its_kind(const Partition& folder, const Header& header, Keys us
               shown(folder.key));
 }
 
-/// A folder such as instrument=spot may hold files that are named for their symbols. A name in
-/// capitals shows that by itself. Others are compared across files, as folders are.
+/// A folder such as instrument=spot may hold files that are named for their symbols. Under such a
+/// loose key, any other name of a text file may be one. Elsewhere it takes a name in capitals, and
+/// others are compared across files, as folders are.
 void doubt_folders_symbol(Layout& layout, const Header& header, const ReadOptions& given) {
   if (!layout.symbol || *layout.symbol < layout.width() || !given.symbol_column.empty()) return;
   const std::string name = symbol_in_name(layout.file);
   const std::string& value = header.path_cells[*layout.symbol - layout.width()];
   const bool is_count = name.size() < 4 && leading_digits(name) == name.size();
-  if (is_count || heading_key(name) == heading_key(value)) return;
-  if (absl::ascii_isupper(name[0]) && std::ranges::none_of(name, absl::ascii_islower)) {
+  const std::string& key = header.keys[*layout.symbol];
+  const bool is_loose =
+      !header.types && !name.empty() && !key.starts_with("sym") && key != "ticker";
+  if ((is_count && !is_loose) || heading_key(name) == heading_key(value)) return;
+  if (is_loose || (std::ranges::any_of(name, absl::ascii_isupper) &&
+                   std::ranges::none_of(name, absl::ascii_islower))) {
     throw Error("the folder gives the symbol {}, and the file's name {}; {}", shown(value),
                 shown(name), kFolderOrName);
   }
   layout.unread_folders.push_back({.value = name});
 }
 
+/// Parquet's folders were columns of its table, so a symbol's folder makes that one long.
 bool is_table_of_tickers(const Header& header, const ReadOptions& given) {
-  return header.headings.size() > 2 &&
+  const auto has = [&](Keys usual) { return find_heading(header.keys, usual).has_value(); };
+  return !header.types && header.headings.size() > 2 && !has(headings::kPrice) &&
+         !(has(headings::kBid) && has(headings::kAsk)) &&
          std::all_of(header.headings.begin() + 1, header.headings.end(), could_be_ticker) &&
          choose_shape(header, given) == Shape::kWide;
 }
