@@ -25,6 +25,8 @@ class File {
   virtual void sync() = 0;
   /// False once the name by which it was opened is gone, or is another file's.
   virtual bool is_in_place() = 0;
+  /// When the file system made it, in ns, or 0 if it does not say. A copy has a time of its own.
+  virtual std::int64_t birth_ns() = 0;
 };
 
 /// One flat folder. Calls block and throw as File's do, and different lanes may make them at once.

@@ -90,6 +90,13 @@ class PosixFile final : public File {
            named.st_ino == own.st_ino;
   }
 
+  std::int64_t birth_ns() override {
+    struct statx found {};
+    if (::statx(fd_, "", AT_EMPTY_PATH, STATX_BTIME, &found) != 0) return 0;
+    if ((found.stx_mask & STATX_BTIME) == 0) return 0;
+    return found.stx_btime.tv_sec * 1'000'000'000 + found.stx_btime.tv_nsec;
+  }
+
  private:
   struct stat status() const {
     struct stat found {};

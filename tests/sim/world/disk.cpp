@@ -53,6 +53,9 @@ class Disk::OpenFile final : public File {
     if (disk_.begin_sync()) inode_->sync();
   }
 
+  /// An old disk is put back as a snapshot is, with nothing to show it.
+  std::int64_t birth_ns() override { return 0; }
+
   bool is_in_place() override {
     const auto named = disk_.names_.find(name_);
     return named != disk_.names_.end() && named->second == inode_;
