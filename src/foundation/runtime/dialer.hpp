@@ -47,6 +47,10 @@ class Dialer {
   /// Dropped unless open.
   void send(wire::Frame frame);
   void send(const wire::Message& message) { send(wire::encode(message)); }
+  /// As Link's.
+  void send_if_held_up(const wire::Frame& frame, Duration period, Duration limit) {
+    if (open_) link_->send_if_held_up(frame, period, limit);
+  }
 
   std::size_t backlog_bytes() const { return link_ ? link_->backlog_bytes() : 0; }
   /// Of the present link.

@@ -48,6 +48,14 @@ class Env {
   /// shares of it.
   virtual Duration stood_still() = 0;
 
+  struct ThreadTime {
+    Duration running{};
+    /// With work to do, while other threads had the cores.
+    Duration waiting{};
+  };
+  /// How the node's thread has spent its time so far, besides sleeping. Zero where that is unknown.
+  virtual ThreadTime thread_time() { return {}; }
+
   /// A number that no other boot of any node will draw.
   virtual std::uint64_t entropy() = 0;
 

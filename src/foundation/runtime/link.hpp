@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.hpp"
 #include "wire/frame.hpp"
 
 namespace comove {
@@ -56,6 +57,12 @@ class Link {
   /// Never blocks and never calls a handler. Does nothing on a closed link.
   virtual void send(wire::Frame frame) = 0;
   void send(const wire::Message& message) { send(wire::encode(message)); }
+
+  /// Shows life while the node's thread is held up and the rest of the process runs. Until the next
+  /// call, another thread sends `frame` after each `period`, for `limit` at most. Only a link that
+  /// a gateway has dialled does this.
+  virtual void send_if_held_up(const wire::Frame& /*frame*/, Duration /*period*/,
+                               Duration /*limit*/) {}
 
   /// Bytes sent but not yet taken by the network.
   virtual std::size_t backlog_bytes() const = 0;
