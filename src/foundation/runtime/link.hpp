@@ -73,6 +73,9 @@ class Link {
   /// How many packets it has lost, in either direction. Only a quiet link that we dialled says.
   virtual std::uint64_t lost_packets() const { return 0; }
 
+  /// Whether the peer is ahead of us: a further message has arrived, and has yet to be delivered.
+  virtual bool has_unread() const { return false; }
+
   /// While paused, no message is delivered and the peer's sends back up.
   virtual void set_paused(bool paused) = 0;
 

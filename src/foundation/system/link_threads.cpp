@@ -67,6 +67,7 @@ class LinkThreads::WatchedLink final : public Link {
   }
   std::size_t backlog_bytes() const override { return link().backlog_bytes(); }
   std::uint64_t received_bytes() const override { return link().received_bytes(); }
+  bool has_unread() const override { return link().has_unread(); }
   std::uint64_t lost_packets() const override { return link().lost_packets(); }
   void set_paused(bool paused) override { link().set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override { link().set_max_frame_bytes(bytes); }

@@ -29,6 +29,8 @@ using boost::system::error_code;
 constexpr Duration kLinger = 1s;
 constexpr std::size_t kMaxFramesPerWrite = 64;
 constexpr std::size_t kMaxEncryptedPerWrite = 256 << 10;
+// Less than this in the socket may be only the start of a frame that is still trickling in.
+constexpr std::size_t kUnreadBytes = 16 << 10;
 // Callers are sent keepalives, so this is how long a vanished one holds its place.
 constexpr unsigned kCallerTimeoutMs = 20'000;
 
@@ -98,6 +100,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (state_ != State::kOpen) return;
     move_ = {&io, std::move(on_moved)};
     soon([this] { go_on_moving(); });
+  }
+
+  bool has_unread() const {
+    error_code ignored;
+    return reader.has_frame() || socket_.available(ignored) >= kUnreadBytes;
   }
 
   bool is_paused() const { return paused_; }
@@ -392,6 +399,7 @@ class TcpLink final : public MovableLink {
   void send(wire::Frame frame) override { connection_->send(std::move(frame)); }
   std::size_t backlog_bytes() const override { return connection_->backlog_bytes; }
   std::uint64_t received_bytes() const override { return connection_->received_bytes; }
+  bool has_unread() const override { return connection_->has_unread(); }
   std::uint64_t lost_packets() const override { return connection_->lost_packets(); }
   void set_paused(bool paused) override { connection_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override {

@@ -73,6 +73,12 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
     return is_open_ ? counters_.received_bytes() : counted_bytes_;
   }
 
+  bool has_unread() {
+    if (!taken_.messages.empty()) return true;
+    const std::scoped_lock lock{mutex_};
+    return !posted_.messages.empty();
+  }
+
   void set_paused(bool paused) {
     if (std::exchange(paused_, paused) && !paused) go(home_, [this] { deliver(); });
   }
@@ -215,6 +221,7 @@ class ThreadedLink final : public Link {
   void send(wire::Frame frame) override { ferry_->send(std::move(frame)); }
   std::size_t backlog_bytes() const override { return ferry_->backlog_bytes(); }
   std::uint64_t received_bytes() const override { return ferry_->received_bytes(); }
+  bool has_unread() const override { return ferry_->has_unread(); }
   void set_paused(bool paused) override { ferry_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override {
     ferry_->tell_link([bytes](Link& link) { link.set_max_frame_bytes(bytes); });

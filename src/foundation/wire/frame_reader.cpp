@@ -49,6 +49,11 @@ std::size_t FrameReader::claimed_bytes() const {
   return size;
 }
 
+bool FrameReader::has_frame() const {
+  const std::size_t bytes = end_ - begin_;
+  return bytes >= kFrameHeaderBytes && bytes - kFrameHeaderBytes >= claimed_bytes();
+}
+
 std::optional<Message> FrameReader::next() {
   if (end_ - begin_ < kFrameHeaderBytes) return std::nullopt;
   const std::size_t size = claimed_bytes();

@@ -27,6 +27,9 @@ class FrameReader {
   /// The first `bytes` of space() have been filled.
   void filled(std::size_t bytes) { end_ += bytes; }
 
+  /// Whether a whole frame has arrived that next() has yet to take.
+  bool has_frame() const;
+
   /// The next whole message, if there is one. Throws Error for a frame too long or malformed.
   std::optional<Message> next();
 

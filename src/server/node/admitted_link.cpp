@@ -41,6 +41,7 @@ class AdmittedLink final : public Link {
 
   std::size_t backlog_bytes() const override { return link_->backlog_bytes(); }
   std::uint64_t received_bytes() const override { return link_->received_bytes(); }
+  bool has_unread() const override { return link_->has_unread(); }
   void set_paused(bool paused) override { link_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override { link_->set_max_frame_bytes(bytes); }
   void expect_client() override { link_->expect_client(); }

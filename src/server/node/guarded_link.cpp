@@ -111,6 +111,7 @@ class GuardedLink final : public Link {
 
   std::size_t backlog_bytes() const override { return link_->backlog_bytes(); }
   std::uint64_t received_bytes() const override { return link_->received_bytes(); }
+  bool has_unread() const override { return link_->has_unread(); }
   void set_paused(bool paused) override {
     is_paused_ = paused;
     link_->set_paused(paused || holding_ != nullptr);

@@ -61,6 +61,11 @@ class Network::End : public std::enable_shared_from_this<End> {
                      [self = shared_from_this()] { self->arrive(); });
   }
 
+  bool has_unread() const {
+    return !inbox_.empty() && inbox_.front().due < world_.elapsed() &&
+           !network_.is_cut(peer_host, machine.host());
+  }
+
   Machine& machine;
   std::size_t max_frame_bytes;
   std::string peer_host;
@@ -155,6 +160,7 @@ class Network::EndLink final : public Link {
   }
 
   std::uint64_t received_bytes() const override { return end_->received_bytes; }
+  bool has_unread() const override { return end_->has_unread(); }
 
   std::uint64_t lost_packets() const override {
     const auto other = end_->peer.lock();
