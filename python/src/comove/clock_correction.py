@@ -56,10 +56,15 @@ class ClockCorrection:
 
     def ask(self, now: float) -> ClockCheck | None:
         """The question to send at this steady time, if one is due."""
-        wall_ns = self._note_step()
+        self._note_step()
         if now < self._due_at:
             return None
         self._due_at = now + PERIOD_S
+        return self.question()
+
+    def question(self) -> ClockCheck:
+        """One out of turn."""
+        wall_ns = self._note_step()
         return ClockCheck(asked_ns=wall_ns, error_ms=int(-self._correction.ns / 10**6))
 
     def take(self, answer: ClockCheck) -> None:

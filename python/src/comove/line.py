@@ -119,6 +119,7 @@ class Line:
         if leadership.HasField("head"):
             self.head = leadership.head
         self._routes.pop(link, None)
+        self._hedge.start_afresh(time.monotonic())
         if not self._routes:
             self._enter(Status.OPENING, "the leader has not confirmed it")
         self._routes[link] = _Route(link, leadership.forwarded)
@@ -135,6 +136,7 @@ class Line:
 
     def on_way_closed(self, link: Link) -> None:
         del self._routes[link]
+        self._hedge.start_afresh(time.monotonic())
         self.work.set()
 
     def on_lost(self, reason: str, denied: bool) -> None:
@@ -152,6 +154,11 @@ class Line:
         elif message.HasField("clock"):
             _, was_known = self.clock.read()
             self.clock.take(message.clock)
+            if link is self._main_route().link:
+                self._hedge.start_afresh(time.monotonic())
+            else:
+                self._hedge.note_spare_answer()
+            self.work.set()
             if not was_known:
                 self.inbox.ring()
         elif message.notice.fatal:
@@ -218,6 +225,9 @@ class Line:
                 batches = [self._take_idle()] * len(ready)
             if routes:  # Quotes that a full link has not taken are waiting too.
                 self._hedge.note_sent(self.outbox.sent, time.monotonic())
+            may_compare = self._tells_time and len(self._routes) > 1
+            if may_compare and self._hedge.take_question(time.monotonic()):
+                self._compare_ways()
             is_drained = all(self.outbox.is_drained(route.position) for route in ready)
             for route, batch in zip(ready, batches):
                 if batch:
@@ -228,17 +238,26 @@ class Line:
             elif len(ready) < len(routes):
                 await asyncio.sleep(LINGER_S)
             else:
-                await self._await_work(self._hedge.due() if len(routes) == 1 else None)
+                await self._await_work(self._hedge.due() if may_compare else None)
+
+    def _compare_ways(self) -> None:
+        """The question is the time, which the leader tells at once and by the way that asked."""
+        question = Message(feed=FeedMessage(clock=self.clock.question()))
+        for link in self._routes:
+            link.send(question)
+
+    def _main_route(self) -> _Route:
+        """The direct one if it is open."""
+        return min(self._routes.values(), key=lambda route: route.is_forwarded)
 
     def _routes_in_use(self) -> list[_Route]:
-        """Quotes go by one way, the direct one if it is open, unless their receipts are overdue.
-        With none outstanding all ways are used, since no receipt would show that a heartbeat is
-        held up."""
-        if self.stored_cursor is None:
+        """Quotes go by the main way alone, unless that is stalled. With none outstanding all ways
+        are used, since no receipt would show that a heartbeat is held up."""
+        if self.stored_cursor is None or not self._routes:
             return []
-        routes = sorted(self._routes.values(), key=lambda route: route.is_forwarded)
         is_settled = self.outbox.receipt.through == self.outbox.sent
-        return routes if self._hedge.is_on(time.monotonic()) or is_settled else routes[:1]
+        uses_all = self._hedge.is_on or is_settled
+        return list(self._routes.values()) if uses_all else [self._main_route()]
 
     async def _linger(self) -> None:
         with contextlib.suppress(TimeoutError):
@@ -246,9 +265,8 @@ class Line:
                 await self.urgent.wait()
 
     async def _await_work(self, hedge_at: float | None) -> None:
-        has_spare = hedge_at is not None and len(self._routes) > 1
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout_at(hedge_at if has_spare else None):
+            async with asyncio.timeout_at(hedge_at):
                 await self.work.wait()
 
     def _take_idle(self) -> Batch | None:

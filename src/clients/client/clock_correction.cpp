@@ -16,6 +16,11 @@ std::optional<wire::ClockCheck> ClockCorrection::ask(Clocks now) {
   note_step(now);
   if (now.steady < due_at_) return std::nullopt;
   due_at_ = now.steady + kPeriod;
+  return question(now);
+}
+
+wire::ClockCheck ClockCorrection::question(Clocks now) {
+  note_step(now);
   wire::ClockCheck check;
   check.set_asked_ns(count(now.wall));
   check.set_error_ms(-correction_ / 1ms);

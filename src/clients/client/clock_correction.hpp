@@ -30,6 +30,8 @@ class ClockCorrection {
 
   /// The question to send at this time, if one is due.
   std::optional<wire::ClockCheck> ask(Clocks now);
+  /// One out of turn.
+  wire::ClockCheck question(Clocks now);
   void take(const wire::ClockCheck& answer, Clocks now);
 
   /// A step of the wall clock voids it, as only the leader can tell that from a pause.

@@ -55,7 +55,7 @@ FeedClient::FeedClient(Env& env, const Cluster& cluster, FeedOptions options, Ha
       pulse_(stamps_from_clock(options_) ? Pulse::Basis::kClock : Pulse::Basis::kSource),
       link_(env, cluster.for_line(options_.line), options_.line,
             {[this](LeaderLink::Way way, const auto& leadership) { open_by(way, leadership); },
-             [this](LeaderLink::Way way) { routes_.erase(way); },
+             [this](LeaderLink::Way way) { close_way(way); },
              [this](LeaderLink::Way way, const auto& message) { receive(way, message); },
              [this](const std::string& reason, bool denied) { lose(reason, denied); }}) {
   if (!wire::is_name(options_.line)) {
@@ -125,16 +125,18 @@ void FeedClient::end() {
   pump();
 }
 
-/// Quotes go by one way, the direct one if it is open, unless their receipts are overdue. With none
-/// outstanding all ways are used, since no receipt would show that a heartbeat is held up.
-std::vector<LeaderLink::Way> FeedClient::ways_in_use() {
-  if (routes_.empty() || !has_opened()) return {};
-  if (hedge_.is_on(env_.now()) || acked() == sent()) {
-    const auto ways = std::views::keys(routes_);
-    return {ways.begin(), ways.end()};
-  }
+LeaderLink::Way FeedClient::main_way() const {
   const auto is_forwarded = [](const auto& entry) { return entry.second.is_forwarded; };
-  return {std::ranges::min_element(routes_, {}, is_forwarded)->first};
+  return std::ranges::min_element(routes_, {}, is_forwarded)->first;
+}
+
+/// Quotes go by the main way alone, unless that is stalled. With none outstanding all ways are
+/// used, since no receipt would show that a heartbeat is held up.
+std::vector<LeaderLink::Way> FeedClient::ways_in_use() const {
+  if (routes_.empty() || !has_opened()) return {};
+  if (!hedge_.is_on() && acked() != sent()) return {main_way()};
+  const auto ways = std::views::keys(routes_);
+  return {ways.begin(), ways.end()};
 }
 
 void FeedClient::pump() {
@@ -152,9 +154,17 @@ void FeedClient::pump() {
   }
   // Batches that a full link has not taken are waiting too.
   if (!ways.empty()) hedge_.note_sent(outbox_.cut_through(), env_.now());
-  if (const auto due = hedge_.due(); due && !ways.empty() && ways.size() < routes_.size()) {
-    pump_again_at(*due);
+  if (tells_time_ && routes_.size() > 1) compare_ways();
+}
+
+/// The question is the time, since the leader tells that at once and by the way that asked.
+void FeedClient::compare_ways() {
+  if (hedge_.take_question(env_.now())) {
+    wire::Message message;
+    *message.mutable_feed()->mutable_clock() = correction_.question(Clocks::read(env_));
+    for (const auto& [way, route] : routes_) link_.link(way).send(message);
   }
+  if (const auto due = hedge_.due()) pump_again_at(*due);
 }
 
 void FeedClient::pump_again_at(Instant time) {
@@ -236,7 +246,7 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   if (status_ == Status::kFinished) return;
   const std::uint64_t term = leadership.term();
   invariant(!wire::is_deposed(term, term_), "the link never goes back to an older leader");
-  routes_.erase(way);
+  close_way(way);
   invariant(term == term_ || routes_.empty(), "all ways lead to one leader");
   if (routes_.empty()) enter(Status::kOpening, "the leader has not answered");
   if (std::exchange(term_, term) != term) floors_.clear();
@@ -261,6 +271,11 @@ void FeedClient::open_by(LeaderLink::Way way, const wire::Leadership& leadership
   pump();
 }
 
+void FeedClient::close_way(LeaderLink::Way way) {
+  routes_.erase(way);
+  hedge_.start_afresh(env_.now());
+}
+
 void FeedClient::lose(const std::string& reason, bool denied) {
   if (status_ == Status::kFinished) return;
   enter(Status::kSeeking, reason);
@@ -275,6 +290,8 @@ void FeedClient::receive(LeaderLink::Way way, const wire::FeedMessage& message) 
     if (message.receipt().term() == term_) take_receipt(way, message.receipt());
   } else if (message.has_clock()) {
     correction_.take(message.clock(), Clocks::read(env_));
+    way == main_way() ? hedge_.start_afresh(env_.now()) : hedge_.note_spare_answer();
+    pump();
     if (handlers_.on_clock) handlers_.on_clock();
   } else if (message.has_notice()) {
     if (message.notice().fatal()) return finish(message.notice().text());

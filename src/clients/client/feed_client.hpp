@@ -158,14 +158,18 @@ class FeedClient {
   bool has_opened() const { return stored_cursor_.has_value(); }
   void enter(Status status, std::string trouble);
   void open_by(LeaderLink::Way way, const wire::Leadership& leadership);
+  void close_way(LeaderLink::Way way);
   void lose(const std::string& reason, bool denied);
   void receive(LeaderLink::Way way, const wire::FeedMessage& message);
   void take_receipt(LeaderLink::Way way, const wire::Receipt& receipt);
   void acknowledge(const wire::Receipt& receipt);
   void finish(const std::optional<std::string>& error);
 
-  std::vector<LeaderLink::Way> ways_in_use();
+  /// The direct one if it is open. There must be some way.
+  LeaderLink::Way main_way() const;
+  std::vector<LeaderLink::Way> ways_in_use() const;
   void pump();
+  void compare_ways();
   void pump_again_at(Instant time);
   /// The clock that the line vouches for.
   UnixNanos clock() const { return options_.clock_stamped ? env_.wall_clock() : now(); }

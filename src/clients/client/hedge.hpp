@@ -8,42 +8,49 @@
 
 namespace comove {
 
-/// Decides when a producer sends its quotes by its spare way too: from when a batch has waited
-/// twice as long as usual for its receipt, until a little after that last happened. It has no
-/// clock.
+/// Decides when a producer sends its quotes by its spare way too. It has no clock.
+///
+/// A late receipt mostly means a busy leader, whom copies would only slow down. So the producer
+/// first asks the leader a question by both ways. Copies go once two questions in a row have been
+/// answered by the spare way alone, and until the main way answers.
 class Hedge {
  public:
   /// The quotes up to this number have been sent.
   void note_sent(std::uint64_t through, Instant now);
   void note_acknowledged(std::uint64_t through, Instant now);
 
-  /// When the oldest batch will be overdue, if any is waiting.
-  std::optional<Instant> due() const;
+  /// The main way has answered, or the ways are no longer those that were asked.
+  void start_afresh(Instant now);
+  void note_spare_answer();
 
-  /// Whether to use the spare way now.
-  bool is_on(Instant now);
+  /// When the next question is due, if one is to come without further news.
+  std::optional<Instant> due() const;
+  /// Whether to ask by both ways now. The caller must do so if it says yes.
+  bool take_question(Instant now);
+
+  /// Whether to send quotes by the spare way.
+  bool is_on() const { return state_ == State::kOn; }
 
  private:
+  enum class State : std::uint8_t { kCalm, kAsked, kAnswered, kAskedAgain, kOn };
+
   struct Sent {
     std::uint64_t through = 0;
     Instant at;
-    bool by_both = false;
     /// It was sent again by the spare way, so its wait is partly of our own making.
     bool is_resent = false;
   };
 
   Duration patience() const;
-  bool is_in_spell(Instant now) const;
+  void allow_silence(Instant now);
 
   std::deque<Sent> waiting_;
   std::uint64_t sent_ = 0;
   std::uint64_t acknowledged_ = 0;
   Duration usual_wait_ = 20ms;
-  Instant moved_at_;
-  bool is_overloaded_ = false;
-  /// When a batch was last overdue, and how many quotes had been sent by then.
-  Instant overdue_at_;
-  std::uint64_t overdue_sent_ = 0;
+  /// No question is asked before this.
+  Instant trusted_until_;
+  State state_ = State::kCalm;
 };
 
 }  // namespace comove

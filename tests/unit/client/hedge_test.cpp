@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <deque>
+#include <functional>
+#include <map>
 
 namespace comove {
 namespace {
@@ -14,28 +16,36 @@ class HedgedLine : public testing::Test {
   struct Outcome {
     Duration worst_wait{};
     int hedged_ms = 0;
+    int questions = 0;
   };
+  static constexpr Duration kStalled = 1h;
 
-  /// A way's `latency` is how long its receipts take. The direct one may have none.
-  Outcome run(Duration duration, std::optional<Duration> direct, Duration spare = 6ms) {
+  /// `direct` and `spare` are the ways' round trips. A receipt takes `commit` on top.
+  Outcome run(Duration duration, Duration direct, Duration spare = 3ms) {
     Outcome outcome;
     for (const Instant end = now_ + duration; now_ < end; now_ += 1ms) {
-      for (int i = 0; i < 2 && !batches_.empty() && batches_.front().answered <= now_; ++i) {
-        outcome.worst_wait = std::max(outcome.worst_wait, now_ - batches_.front().at);
-        hedge_.note_acknowledged(batches_.front().through, now_);
-        batches_.pop_front();
-      }
-      const bool is_on = hedge_.is_on(now_);
-      batches_.push_back({sent_ += batch_quotes, now_, direct ? now_ + *direct : Instant::max()});
+      if (!is_paused(now_)) hear(outcome);
+      batches_.push_back({sent_ += batch_quotes, now_, now_ + direct + commit});
       hedge_.note_sent(sent_, now_);
-      if (!is_on) continue;
+      if (hedge_.take_question(now_)) {
+        ++outcome.questions;
+        answers_.emplace(now_ + direct, false);
+        answers_.emplace(now_ + spare, true);
+      }
+      if (!hedge_.is_on()) continue;
       ++outcome.hedged_ms;
-      for (Batch& batch : batches_) batch.answered = std::min(batch.answered, now_ + spare);
+      for (Batch& batch : batches_)
+        batch.answered = std::min(batch.answered, now_ + spare + commit);
     }
     return outcome;
   }
 
+  /// The direct way delivers what it has held.
+  void end_stall() { answers_.emplace(now_, false); }
+
   std::uint64_t batch_quotes = 300;
+  Duration commit = 3ms;
+  std::function<bool(Instant)> is_paused = [](Instant) { return false; };
 
  private:
   struct Batch {
@@ -44,54 +54,72 @@ class HedgedLine : public testing::Test {
     Instant answered;
   };
 
+  void hear(Outcome& outcome) {
+    for (int i = 0; i < 2 && !batches_.empty() && batches_.front().answered <= now_; ++i) {
+      outcome.worst_wait = std::max(outcome.worst_wait, now_ - batches_.front().at);
+      hedge_.note_acknowledged(batches_.front().through, now_);
+      batches_.pop_front();
+    }
+    while (!answers_.empty() && answers_.begin()->first <= now_) {
+      const bool by_spare = answers_.extract(answers_.begin()).mapped();
+      by_spare ? hedge_.note_spare_answer() : hedge_.start_afresh(now_);
+    }
+  }
+
   Hedge hedge_;
   Instant now_{1h};
   std::uint64_t sent_ = 0;
   std::deque<Batch> batches_;
+  std::multimap<Instant, bool> answers_;
 };
 
-TEST_F(HedgedLine, SendsNothingTwiceWhileReceiptsComeAsUsual) {
-  EXPECT_EQ(run(2s, 4ms).hedged_ms, 0);
-}
+TEST_F(HedgedLine, AsksNothingWhileReceiptsComeAsUsual) { EXPECT_EQ(run(2s, 1ms).questions, 0); }
 
 TEST_F(HedgedLine, ALongStallDoesNotTeachItToWait) {
   for (const std::uint64_t quotes : {10, 300, 3000}) {
     batch_quotes = quotes;
-    run(1s, 4ms);
-    EXPECT_LE(run(2s, std::nullopt).worst_wait, 35ms) << quotes << " quotes a millisecond";
+    run(1s, 1ms);
+    EXPECT_LE(run(2s, kStalled).worst_wait, 25ms) << quotes << " quotes a millisecond";
+    end_stall();
+    EXPECT_EQ(run(1s, 1ms).hedged_ms, 0);
   }
 }
 
-TEST_F(HedgedLine, LearnsThatTheLeaderHasBecomeSlower) {
-  run(1s, 4ms);
-  EXPECT_GT(run(1s, 60ms, 62ms).hedged_ms, 0);
-  EXPECT_EQ(run(1s, 60ms, 62ms).hedged_ms, 0);
+TEST_F(HedgedLine, SendsNoCopiesToALogThatHasBecomeSlower) {
+  run(1s, 1ms);
+  commit = 60ms;
+  EXPECT_EQ(run(1s, 1ms).hedged_ms, 0);
+  EXPECT_EQ(run(1s, 1ms).questions, 0);
 }
 
-TEST(Hedge, ABusyLineSendsNoCopiesForALeadersShortPauses) {
-  Hedge hedge;
-  Instant now{1h};
-  std::uint64_t sent = 0;
-  for (int ms = 1; ms <= 2000; ++ms, now += 1ms) {
-    if (ms > 4 && ms % 500 < 488) hedge.note_acknowledged(sent - 9000, now);
-    ASSERT_FALSE(hedge.is_on(now)) << ms;
-    hedge.note_sent(sent += 3000, now);
+TEST_F(HedgedLine, SendsNoCopiesForALeadersPauses) {
+  is_paused = [](Instant now) { return now.time_since_epoch() % 200ms < 60ms; };
+  for (const std::uint64_t quotes : {10, 300, 3000}) {
+    batch_quotes = quotes;
+    const Outcome outcome = run(2s, 1ms);
+    EXPECT_GT(outcome.questions, 0);
+    EXPECT_EQ(outcome.hedged_ms, 0) << quotes << " quotes a millisecond";
   }
 }
 
-TEST(Hedge, SendsFewCopiesToAnOverloadedLogButStillNoticesAStall) {
+TEST_F(HedgedLine, SendsNoCopiesIfTheSpareWayWinsOnlyOnce) {
+  run(1s, 1ms);
+  commit = 60ms;
+  EXPECT_EQ(run(1s, 5ms).hedged_ms, 0);
+}
+
+TEST(Hedge, LetsAnOverloadedLogReadItsBacklogButStillNoticesAStall) {
   Hedge hedge;
   Instant now{1h};
   std::uint64_t sent = 0;
-  int hedged_ms = 0;
-  // Every 40 ms the log acknowledges half of what has been sent.
+  while (sent < 1'200'000) hedge.note_sent(sent += 3000, now);
+  hedge.start_afresh(now);
   for (int ms = 1; ms <= 4000; ++ms, now += 1ms) {
-    if (ms % 40 == 0) hedge.note_acknowledged(sent / 2, now);
-    hedged_ms += hedge.is_on(now) ? 1 : 0;
+    if (ms % 80 == 0) hedge.note_acknowledged(sent - 1'200'000, now);
     hedge.note_sent(sent += 3000, now);
+    ASSERT_FALSE(hedge.take_question(now)) << ms;
   }
-  EXPECT_LT(hedged_ms, 200);
-  EXPECT_TRUE(hedge.is_on(now + 4s));
+  EXPECT_TRUE(hedge.take_question(now + 100ms));
 }
 
 }  // namespace
