@@ -8,7 +8,7 @@ import pytest
 
 from comove.lean import LeanReader
 from comove.messages import parse_message
-from comove.tracker import Service, Tracker
+from comove.tracker import Service, Tracker, should_move
 
 TRACES = sorted((Path(__file__).parents[2] / "tests" / "traces").glob("*.json"))
 LEAN_CASES = json.loads((TRACES[0].parent / "lean" / "cases.json").read_bytes())
@@ -28,19 +28,20 @@ def take(tracker, services, step):
     match step["do"]:
         case "dial":
             tracker.dialing(step["link"], now)
-            services[step["link"]] = Service()
+            services[step["link"]] = {"": Service()}
         case "close":
             tracker.closed(step["link"])
+            del services[step["link"]]
         case "probe":
             tracker.probing(step["link"], now)
         case "advise":
             assert tracker.may_leave(step["link"], now) == step["leaves"], step
         case "weigh":
-            assert services[step["link"]].should_move(now) == step["leaves"], step
+            assert should_move(step["link"], services, now) == step["leaves"], step
         case "receive":
             sent = step["message"]
             message = parse_message(UNREAD | sent if sent["type"] == "result" else sent)
-            services[step["link"]].note(message, now)
+            services[step["link"]][""].note(message, now)
             return tracker.receive(step["link"], message, now) + tracker.check(now)
         case "check":
             return tracker.check(now)

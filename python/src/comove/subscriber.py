@@ -22,7 +22,7 @@ from comove.loop import iterate
 from comove.messages import Groups, GroupsFirstMessage, Heartbeat, Message, Stale, parse_message
 from comove.publishers import Publishers
 from comove.rotation import Rotation
-from comove.tracker import MAX_SILENCE_S, Incoming, Service, Tracker, aged
+from comove.tracker import MAX_SILENCE_S, Incoming, Service, Tracker, aged, should_move
 from comove.websocket import Declined, Socket, open_socket
 
 LINKS = 2
@@ -274,6 +274,7 @@ class _Reader:
         self._tls = cluster.tls()
         self._rotation = Rotation(cluster, trackers)
         self._refusers: set[Address] = set()
+        self._services: dict[int, dict[str, Service]] = {}
         self._news = news
 
     def check(self, *, is_busy: bool = False) -> list[Tagged]:
@@ -370,6 +371,7 @@ class _Reader:
                 self._dial_s = min(2 * self._dial_s, MAX_DIAL_S)
         finally:
             self.serving.discard(link)
+            self._services.pop(link, None)
         if refused:
             self._refusers.add(publisher)
         else:
@@ -381,10 +383,10 @@ class _Reader:
         has_spare = len(self._cluster.publishers) > LINKS
         asked = -PROBE_PERIOD_S
         probing = False
-        services = {view: Service() for view in self.trackers}
+        services = self._services[link] = {view: Service() for view in self.trackers}
         leans = {view: LeanReader() for view in self.trackers}
         first, shared_at = next(iter(leans)), _now()
-        while not (has_spare and all(each.should_move(_now()) for each in services.values())):
+        while not (has_spare and should_move(link, self._services, _now())):
             if not probing and _now() >= asked + PROBE_PERIOD_S:
                 asked, probing = _now(), True
                 await socket.send(PROBE)

@@ -34,9 +34,12 @@ class Service:
 
     stale: str = ""
     stale_since: float = 0
+    current_since: float = math.inf
+    """When it brought its first message, or was last stale."""
     had_result: bool = False
 
     def note(self, message: Incoming, now: float) -> None:
+        self.current_since = now if self.stale else min(self.current_since, now)
         if isinstance(message, Groups):
             self.stale, self.had_result = "", True
         elif isinstance(message, Stale):
@@ -44,12 +47,28 @@ class Service:
                 self.stale_since = now
             self.stale = message.reason or "stale"
 
-    def should_move(self, now: float) -> bool:
+    def is_in_doubt(self, now: float) -> bool:
         """Whether another publisher might do better. None can if the log lacks quotes or graphs."""
         if self.stale in ("", "no quotes", "no graph"):
             return False
         has_lost_log = self.stale == "no quorum" and self.had_result
         return has_lost_log or now - self.stale_since > STALE_PATIENCE_S
+
+    def does_better(self, now: float) -> bool:
+        # When results return, one publisher is always a little ahead of the other.
+        return not self.stale and now - self.current_since > STALE_MARGIN_S
+
+
+def should_move(link: int, services: dict[int, dict[str, Service]], now: float) -> bool:
+    """Whether to leave the link's publisher: all its views are in doubt, and it has lost the log or
+    another does better with one of them. So a subscriber keeps its links through the night.
+
+    `services` has those of each open link, by view.
+    """
+    own = services[link].values()
+    return all(each.is_in_doubt(now) for each in own) and (
+        any(each.stale == "no quorum" for each in own)
+        or any(each.does_better(now) for views in services.values() for each in views.values()))
 
 
 @dataclass

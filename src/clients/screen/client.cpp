@@ -378,7 +378,8 @@ void Client::move(std::size_t link, const std::vector<std::string>& addresses) {
 }
 
 void Client::drop(std::size_t link, std::string_view reason, bool refused) {
-  if (is_trying_two()) return put_aside(link);
+  // While nothing is new, only a second link can show that the first alone has fallen behind.
+  if (is_trying_two() && !merger_.lacks_news(1 - link)) return put_aside(link);
   Slot& slot = slots_[link];
   const bool was_listening = slot.connection->has_connected();
   std::exchange(slot.connection, nullptr)->close();
@@ -392,7 +393,7 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
   }
   slot.publisher = next_publisher(zones_, slot.publisher, taken_beside(link), ++slot.failures);
   const bool all_tried = slot.failures > publishers - options_.links;
-  slot.is_adrift = all_tried && !was_listening;
+  slot.is_adrift = all_tried && !was_listening && !is_trying_two();
   slot.retry = env_.after(all_tried ? retry_pause() : 0s, [this, link] { dial_in_turn(link); });
   dial_held();
   if (!handlers_.on_close) {
@@ -435,6 +436,9 @@ void Client::check() {
       drop(link, "it went silent");
     } else if (has_spare && merger_.should_move(link, now)) {
       drop(link, "it is stale");
+    } else if (slots_.size() > options_.links && !is_trying_two() &&
+               merger_.is_in_doubt(link, now)) {
+      try_second();
     } else {
       probe(link);
     }

@@ -38,7 +38,7 @@ class Client {
     std::vector<Address> publishers;
     std::size_t first = 0;
     /// How many publishers to listen to at once. With two, losing one costs no time at all. With
-    /// one, another is tried beside it when a result is overdue, and the quicker is kept.
+    /// one, another is tried beside it while no result comes, and the quicker is kept.
     std::size_t links = 2;
     /// Whether to ask for the lean stream. The handlers get full lists of members either way.
     bool lean = true;

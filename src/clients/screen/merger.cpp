@@ -55,7 +55,7 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
     state.open = false;
     return {};
   }
-  state.open = true;
+  if (!std::exchange(state.open, true)) state.current_since = now;
   state.patience = kMaxSilence;
   state.heard = heard_ = now;
   // The log's settings outrank the cluster file's.
@@ -68,7 +68,7 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
   switch (message.type) {
     case Message::Type::kResult:
       state.had_result = true;
-      state.stale.reset();
+      if (std::exchange(state.stale, std::nullopt)) state.current_since = now;
       if (!covered_ || message.to > *covered_) {
         correct_age(state, message, now);
         last_result_ = message.to;
@@ -239,11 +239,25 @@ bool Merger::may_leave(std::size_t link, Instant now) const {
   });
 }
 
+bool Merger::lacks_news(std::size_t link) const {
+  const LinkState& state = links_.at(link);
+  return state.open && state.stale && state.stale != "no quorum";
+}
+
+bool Merger::is_in_doubt(std::size_t link, Instant now) const {
+  const LinkState& state = links_.at(link);
+  return state.stale && state.stale != "no quotes" && state.stale != "no graph" &&
+         now - state.stale_since > kStalePatience;
+}
+
 bool Merger::should_move(std::size_t link, Instant now) const {
   const LinkState& state = links_.at(link);
-  if (!state.stale || state.stale == "no quotes" || state.stale == "no graph") return false;
-  return (state.stale == "no quorum" && state.had_result) ||
-         now - state.stale_since > kStalePatience;
+  if (state.stale == "no quorum") return state.had_result || is_in_doubt(link, now);
+  // When results return, one publisher is always a little ahead of the other.
+  const auto does_better = [&](const LinkState& other) {
+    return other.open && !other.stale && now - other.current_since > kStaleMargin;
+  };
+  return is_in_doubt(link, now) && std::ranges::any_of(links_, does_better);
 }
 
 }  // namespace comove::screen

@@ -79,8 +79,14 @@ class Merger {
   /// Whether the link carries another view. It is not listened to, and must be dialled anew.
   bool is_astray(std::size_t link) const { return links_.at(link).astray; }
 
-  /// Whether the link's publisher is stale and another, if there is one, might do better. None can
-  /// if the log itself lacks quotes or graphs.
+  /// Whether the link's publisher follows the log, and says that it has nothing new.
+  bool lacks_news(std::size_t link) const;
+
+  /// Whether it has long been stale, for a reason that may be its own.
+  bool is_in_doubt(std::size_t link, Instant now) const;
+
+  /// Whether to leave it for another publisher: it has lost the log, or it is in doubt and another
+  /// link's is not stale. So a screen keeps its links through the night.
   bool should_move(std::size_t link, Instant now) const;
 
   /// Whether the link can follow a publisher's advice now: all others are serving meanwhile.
@@ -98,6 +104,8 @@ class Merger {
     /// The publisher's reason, while it says that it is stale.
     std::optional<std::string> stale;
     Instant stale_since;
+    /// When it brought its first message, or was last stale.
+    Instant current_since;
     std::optional<Instant> probed;
     bool probe_pending = false;
     Version graphed;  ///< Of its last graph. They come in order.

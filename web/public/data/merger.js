@@ -18,6 +18,7 @@
  * @property {number} graphed The version of its last graph. They come in order.
  * @property {string | null} stale The publisher's reason, while it says that it is stale.
  * @property {number} staleSince
+ * @property {number} currentSince When it brought its first message, or was last stale.
  */
 
 const LATE_MS = 2000;
@@ -87,6 +88,7 @@ export class Merger {
       graphed: 0,
       stale: null,
       staleSince: now,
+      currentSince: now,
     };
   }
 
@@ -104,6 +106,7 @@ export class Merger {
   receive(index, message, now) {
     const link = this.#links[index];
     this.#heard = link.heard = now;
+    if (!link.open || link.stale !== null) link.currentSince = now;
     link.open = true;
     link.patience = MAX_SILENCE_MS;
     /** @type {(Result | Graph | Skipped)[]} */
@@ -191,15 +194,20 @@ export class Merger {
   }
 
   /**
-   * Whether the link's publisher is stale and another, if there is one, might do better. None can
-   * if the log itself lacks quotes or graphs.
+   * Whether to leave the link's publisher: it has lost the log, or it has long been stale for a
+   * reason that may be its own, and another link's is not. So a screen keeps its links all night.
    * @param {number} index
    * @param {number} now
    */
   shouldMove(index, now) {
     const { stale, staleSince, hadResult } = this.#links[index];
     if (stale === null || stale === "no quotes" || stale === "no graph") return false;
-    return (stale === "no quorum" && hadResult) || now - staleSince > STALE_PATIENCE_MS;
+    const isInDoubt = now - staleSince > STALE_PATIENCE_MS;
+    if (stale === "no quorum") return hadResult || isInDoubt;
+    // When results return, one publisher is always a little ahead of the other.
+    const doesBetter = (/** @type {Link} */ other) =>
+      other.open && other.stale === null && now - other.currentSince > STALE_MARGIN_MS;
+    return isInDoubt && this.#links.some(doesBetter);
   }
 
   /**
