@@ -62,7 +62,7 @@ class Network::End : public std::enable_shared_from_this<End> {
   }
 
   bool has_unread() const {
-    return !inbox_.empty() && inbox_.front().due < world_.elapsed() &&
+    return !is_withheld_ && !inbox_.empty() && inbox_.front().due < world_.elapsed() &&
            !network_.is_cut(peer_host, machine.host());
   }
 
@@ -96,9 +96,8 @@ class Network::End : public std::enable_shared_from_this<End> {
     wire::Message message;
     const std::size_t size = frame->size() - wire::kFrameHeaderBytes;
     invariant(message.ParseFromString(frame->substr(wire::kFrameHeaderBytes)), "frames parse");
-    if (network_.inspector && !network_.inspector(peer_host, machine.host(), message)) {
-      return pump(1ms);
-    }
+    is_withheld_ = network_.inspector && !network_.inspector(peer_host, machine.host(), message);
+    if (is_withheld_) return pump(1ms);
     // A real link gives a long result folded.
     if (message.archive().has_result() && size >= kLongResult) {
       wire::fold(*message.mutable_archive()->mutable_result());
@@ -129,6 +128,7 @@ class Network::End : public std::enable_shared_from_this<End> {
   World& world_;
   std::deque<Packet> inbox_;
   bool pumping_ = false;
+  bool is_withheld_ = false;  ///< By the inspector, which stands for the network.
 };
 
 class Network::EndLink final : public Link {

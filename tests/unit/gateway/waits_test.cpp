@@ -89,7 +89,7 @@ TEST_P(BriefElection, DoesNotDoubleItBesideAQuietLine) {
 
 INSTANTIATE_TEST_SUITE_P(At, BriefElection, testing::Range(10'090, 12'600, 200));
 
-/// A known issue, so it is expected to fail. The new leader cannot tell the lull from an outage.
+/// That line is itself waited for as any that has lost its connection, and no longer.
 TEST_F(Waits, ABriefElectionDoesNotDoubleItIfAnotherLineIsSlowToReachTheNewLeader) {
   play({.line = "near", .lag = 20ms, .every = 5s, .from = 3s});
   play({.line = "slow", .lag = 20ms, .every = 5s, .from = 3s, .alive_until = 11'290ms});
@@ -98,8 +98,20 @@ TEST_F(Waits, ABriefElectionDoesNotDoubleItIfAnotherLineIsSlowToReachTheNewLeade
   run_until(11'290ms);
   change_leader(now + 30ms);
   run_until(20s);
-  EXPECT_THAT(step(10).missing_lines(), ElementsAre("far"));
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(worst_delay_ms(10, 11), 1500 + 30 + 250), "worst_delay_ms");
+  EXPECT_THAT(step(10).missing_lines(), ElementsAre("far", "slow"));
+  EXPECT_LE(worst_delay_ms(10, 11), 1290 + 30 + to_millis(kHiccup));
+}
+
+/// A known issue, so it is expected to fail. One quote cannot be told from a delayed source.
+TEST_F(Waits, OneLateQuoteOfAThinLiveLineDelaysNoLaterResult) {
+  play({.line = "busy"});
+  agenda.emplace(5s, [this] {
+    open("thin");
+    quote("thin", 4s);
+  });
+  idle("thin", 5010ms, 30s);
+  run_until(25s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(worst_delay_ms(15, 23), 300), "worst_delay_ms");
 }
 
 TEST_F(Waits, ALineGetsAsLongAgainAsTheLogHadNoLeader) {

@@ -266,6 +266,24 @@ TEST(Stream, AClientWhoseOwnThreadWasBusyKeepsItsDial) {
   EXPECT_EQ(closes, 0);
 }
 
+TEST(Stream, AClientWithOneLinkWatchesTwoPublishersThroughTheNightAndLeavesNeither) {
+  Site site{false};
+  int closes = 0;
+  bool has_result = false;
+  const screen::Client client{
+      site.env,
+      site.cluster,
+      {.publishers = screen::publisher_addresses(site.cluster), .links = 1},
+      {.on_message = [&](const Message& shown) { has_result |= !shown.groups.empty(); },
+       .on_close = [&](auto, std::string_view why, bool) { closes += why == "it is stale"; }}};
+  site.run_until([&] { return site.screens() == 2; });
+  const Instant morning = site.env.now() + screen::Merger::kStalePatience + 1s;
+  site.run_until([&] { return site.env.now() > morning; });
+  EXPECT_EQ(closes, 0);
+  site.publish(site.now());
+  site.run_until([&] { return has_result && site.screens() == 1; });
+}
+
 TEST(Greeters, ACallerThatWasToldToWaitGetsASoundHandshake) {
   using boost::asio::ip::tcp;
   SystemEnv env{create_credentials({"127.0.0.1"}, 1)};

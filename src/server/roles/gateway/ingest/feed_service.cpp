@@ -10,6 +10,7 @@
 #include "base/error.hpp"
 #include "cluster/site.hpp"
 #include "roles/gateway/state/line_timing.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
 namespace {
@@ -42,6 +43,7 @@ void FeedService::accept(std::unique_ptr<Link>&& link, bool is_node) {
           [this, producer](wire::Message& message) {
             receive(*producer, message);
             regulate(*producer);
+            if (!producer->unread_at) time_unread(*producer);
             // Reading resumes in the list's order, so whoever used up the room goes last.
             if (producer->paused) producers_.splice(producers_.end(), producers_, producer);
           },
@@ -105,6 +107,7 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
       message.open().line().starts_with(line_of_site(""))) {
     return producer.link->send(notice("retiring a site needs the node token", true));
   }
+  if (wire::is_name(message.open().line())) producer.line = message.open().line();
   if (producer.upstream) return producer.upstream->send(outer);
   // Anything meant for an earlier leadership is dropped. The producer has been told, and resends.
   try {
@@ -167,6 +170,7 @@ void FeedService::send_refusal_if_due(Producer& producer) const {
   producer.link->send(notice(producer.refusal->reason, true));
   producer.refusal.reset();
   producer.session.reset();
+  producer.line.clear();
 }
 
 void FeedService::forward(Producer& producer) {
@@ -253,7 +257,16 @@ void FeedService::regulate() {
   for (Producer& producer : producers_) regulate(producer);
 }
 
+/// A line is not to blame for the time that its input waits for us.
+void FeedService::time_unread(Producer& producer) const {
+  const std::optional<Instant> since = std::exchange(producer.unread_at, std::nullopt);
+  if (leader_ == nullptr || producer.line.empty()) return;
+  if (since) leader_->note_unread(producer.line, *since);
+  if (producer.link->has_unread()) producer.unread_at = env_.now();
+}
+
 void FeedService::regulate(Producer& producer) {
+  if (producer.unread_at || producer.paused) time_unread(producer);
   if (producer.session && leader_->recall(*producer.session)) announce(producer);
   const bool paused =
       producer.link->backlog_bytes() > kMaxBacklogBytes ||

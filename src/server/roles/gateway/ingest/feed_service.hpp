@@ -102,6 +102,10 @@ class FeedService {
     std::int64_t stamp_lead_ms = 0;
     Instant stamped_at;
     bool paused = false;
+    /// That of its last OpenLine, in any term. The next may be behind batches for the last leader.
+    std::string line;
+    /// When its link was last looked at, if that had input waiting.
+    std::optional<Instant> unread_at;
     /// Since when it has been paused and told nothing, and the newest version then.
     Instant held_since;
     Version held_at;
@@ -121,6 +125,7 @@ class FeedService {
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
   void acknowledge_twin(Producer& producer, const wire::LineState& line);
+  void time_unread(Producer& producer) const;
   void reassure(Producer& producer) const;
   void send_receipt(Producer& producer, const wire::LineState& line, wire::Receipt receipt);
   void announce(Producer& producer) const;

@@ -42,7 +42,9 @@ void LineWatch::observe(const wire::LineState& line, const wire::Settings& setti
     holds_ = 0;
     is_said_timely_ = is_beside_timely_ = false;
     measure_gain(line, settings, now);
+    credit_.note_lag(lag_of(line), now);
   }
+  excused_lag_ = credit_.at(now);
   state_ = classify(line, settings, now);
 
   // After a long silence, no quote that is out of order is still on its way, unless it is the
@@ -83,6 +85,8 @@ void LineWatch::note_held_up(Instant now, std::size_t turns) {
 }
 
 void LineWatch::succeed(const LineWatch& earlier) {
+  // The new run may bring what the earlier one could not deliver.
+  credit_ = earlier.credit_;
   const bool was_running = earlier.state_ != State::kAwaited && earlier.state_ != State::kEnded;
   if (!was_running || earlier.moves_ != 0) return;
   const bool was_brief = moved_at_ < earlier.moved_at_ + kStallPatience + kMaxLag;

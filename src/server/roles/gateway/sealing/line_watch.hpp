@@ -6,6 +6,7 @@
 
 #include "base/time.hpp"
 #include "comove/record.pb.h"
+#include "roles/gateway/sealing/backlog_credit.hpp"
 
 namespace comove {
 
@@ -58,6 +59,19 @@ class LineWatch {
   void note_held_up(Instant now, std::size_t turns);
   /// Until when the gateway may have kept the line from being heard.
   Instant held_until() const { return held_until_; }
+
+  /// The gateway left the line unread from `since` to `now`.
+  void note_unread(Instant since, Instant now) {
+    credit_.note_unread(since, now);
+    excused_lag_ = credit_.at(now);
+  }
+  /// The part of its lag that the cluster has caused, as of the last observe().
+  Duration excused_lag() const { return excused_lag_; }
+  Instant unread_until() const { return credit_.unread_until(); }
+
+  /// It has reached a new leader with nothing to send again, before any line that had.
+  void note_lull() { had_lull_ = true; }
+  bool had_lull() const { return had_lull_; }
 
   /// The run has opened as history only to stay silent. It is no backfill unless it moves.
   void note_retiring() { retires_ = true; }
@@ -127,6 +141,9 @@ class LineWatch {
   bool retires_ = false;
   bool is_said_timely_ = false;  ///< These two since the last move.
   bool is_beside_timely_ = false;
+  bool had_lull_ = false;
+  BacklogCredit credit_;
+  Duration excused_lag_{};
   Mark mark_;
   bool is_gaining_;
   Version passed_;

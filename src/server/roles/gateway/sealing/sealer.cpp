@@ -96,14 +96,10 @@ bool Sealer::is_bursting(const Ledger& ledger) {
 
 Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clock) {
   const wire::Settings& settings = ledger.settings();
-  if (!inherited_until_) inherited_until_ = std::min(newest_arrival(ledger), clock);
+  if (!inherited_until_) inherit(ledger, now, clock);
   // Waits run from when the clock passes too, or a line with a fast clock would shut out the rest.
   const Front front = observe_lines(ledger, now, clock);
-  // Idleness is not stored. If no line had anything to send again, the lull was no outage.
-  if (now < leading_since_ + kHiccup && newest_arrival(ledger) <= *inherited_until_ &&
-      have_all_spoken(ledger, watches_)) {
-    inherited_until_ = clock - (now - leading_since_);
-  }
+  note_lulls(ledger, now, clock);
   const Version closed = version_at(clock, settings);
   const Version frontier = std::min(front.passed, closed);
   // A delayed feed that is quiet gets a version for each empty window, as a timely one does.
@@ -141,6 +137,36 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   }
   while (!passages_.empty() && passages_.front().version <= *version) passages_.pop_front();
   return {.seal = std::move(seal)};
+}
+
+/// The log does not say why a line is behind. If it has missed no seal, the last leader may have
+/// been the cause.
+void Sealer::inherit(const Ledger& ledger, Instant now, UnixNanos clock) {
+  inherited_until_ = std::min(newest_arrival(ledger), clock);
+  any_heard_at_ = now - (clock - *inherited_until_);
+  for (const auto& [name, line] : ledger.lines()) {
+    if (lag_of(line) <= lag_limit(ledger.settings()) || reached_time(line) > clock) continue;
+    watch(line, ledger.settings(), now).note_unread(now - (clock - reached_time(line)), now);
+  }
+}
+
+/// Idleness is not stored. While no line has had anything to send again, the time since the last
+/// stored quote was no outage to those that have spoken.
+void Sealer::note_lulls(const Ledger& ledger, Instant now, UnixNanos clock) {
+  if (now >= leading_since_ + kHiccup || newest_arrival(ledger) > *inherited_until_) return;
+  for (auto& [name, watch] : watches_) {
+    if (!watch.closed_at()) watch.note_lull();
+  }
+  if (have_all_spoken(ledger, watches_)) inherited_until_ = clock - (now - leading_since_);
+}
+
+/// A long silence of all lines at once is taken for the gateway's, or its network's.
+void Sealer::note_outage(Instant now) {
+  Instant heard_at = leading_since_;
+  for (const auto& [name, watch] : watches_) heard_at = std::max(heard_at, watch.heard_at());
+  const Instant before = std::exchange(any_heard_at_, heard_at);
+  if (heard_at - kHistoryPatience <= before) return;
+  for (auto& [name, watch] : watches_) watch.note_unread(before, now);
 }
 
 /// Once it has given up on them, it waits again only after the slowest has moved. It gives up a
@@ -222,6 +248,11 @@ Sealer::Window Sealer::Window::after(Instant held_until, const wire::Settings& s
 void Sealer::start_afresh(Instant now) {
   held_until_ = now;
   for (auto& [name, watch] : watches_) watch.note_held_up(now, kTurnsPerLine * watches_.size());
+}
+
+void Sealer::note_unread(const std::string& line, Instant since, Instant now) {
+  if (const auto found = watches_.find(line); found != watches_.end())
+    found->second.note_unread(since, now);
 }
 
 void Sealer::note_new_run(const std::string& line) {
@@ -321,6 +352,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     if (is_timely(seen)) timely_heard_at_ = std::max(timely_heard_at_, seen.heard_at());
     any_timely |= is_timely(seen);
   }
+  note_outage(now);
   // The main log hears such a run through its site, and waits. Only a seal gives up the other line.
   if (any_blank && any_unheard && !settings.site().empty() && !front.passed_idle) {
     front.passed_idle = elsewhere_.passed;
@@ -454,7 +486,10 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
   if (starves_a_line_ && was_missing && reached_time(line) < ledger.sealed()) return kNoWait;
   // A line is not blamed for a silence that it shared with every other line, or with the gateway.
   Instant heard_at = watch.heard_at();
-  if (!was_missing) heard_at = std::max(heard_at, window.is_old ? window.passed_at : window.afresh);
+  if (!was_missing) {
+    heard_at = std::max(
+        {heard_at, window.is_old ? window.passed_at : window.afresh, watch.unread_until()});
+  }
 
   // History whose quotes are all late changes nothing of this window by going on.
   const bool is_late = line.reached_ns() != 0 &&
@@ -503,13 +538,19 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
   // as long again as the window had waited by then, or longer if it is catching up too. What it
   // waited while the last leader stored quotes was no outage, unless that one had prolonged it too.
   const Instant since = std::max(*timely_since_, window.afresh);
-  const Instant stored_at = std::max(window.instant_of(*inherited_until_), window.closed_at);
+  const Instant stored_at = std::max(
+      watch.had_lull() ? leading_since_ : window.instant_of(*inherited_until_), window.closed_at);
   const bool was_prolonged = stored_at > window.closed_at + limit + kHiccup;
   const Instant outage_at = was_prolonged ? window.closed_at : stored_at;
   Instant limit_at =
       std::max(window.closed_at + limit, since + std::min(since - outage_at, kHistoryPatience));
   if (watch.state() == State::kRecovering) {
     limit_at = std::max(limit_at, *timely_since_ + kLongMemory / 2);
+  }
+  // However long that takes, it may make up the lag that the cluster has caused.
+  if (!was_missing && !is_late && line.reached_ns() != 0) {
+    const UnixNanos reached = std::min<UnixNanos>(reached_time(line), window.version);
+    limit_at = std::max(limit_at, window.instant_of(reached) + limit + watch.excused_lag());
   }
   return std::min(until, limit_at);
 }

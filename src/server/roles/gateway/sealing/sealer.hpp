@@ -152,6 +152,9 @@ class Sealer {
   /// have had something to say.
   void start_afresh(Instant now);
 
+  /// From `since` to `now`, input of the line was waiting for the gateway to read it.
+  void note_unread(const std::string& line, Instant since, Instant now);
+
   /// As LostSteps::spoil_window(), for the next decision.
   void note_spoilt_window(std::optional<bool> is_spoilt) { is_window_spoilt_ = is_spoilt; }
 
@@ -208,6 +211,9 @@ class Sealer {
 
   LineWatch& watch(const wire::LineState& line, const wire::Settings& settings, Instant now);
   Front observe_lines(const Ledger& ledger, Instant now, UnixNanos clock);
+  void inherit(const Ledger& ledger, Instant now, UnixNanos clock);
+  void note_outage(Instant now);
+  void note_lulls(const Ledger& ledger, Instant now, UnixNanos clock);
   void note_backlog(const std::string& line, UnixNanos since, Version sealed, UnixNanos clock);
   void note_joiners(const Ledger& ledger, Version version, Instant now);
   Instant first_passed(Version version, Version frontier, Instant now);
@@ -236,6 +242,8 @@ class Sealer {
   std::optional<Instant> timely_since_;
   /// When such a line was last heard from.
   Instant timely_heard_at_ = Instant::min();
+  /// When any line was.
+  Instant any_heard_at_;
   /// The book is full, so a line that is not history is not being read.
   bool starves_a_line_ = false;
   /// Since when no owed result has come, and no producer that asks for them has been sending.
