@@ -26,6 +26,7 @@
 #include "node/double_watch.hpp"
 #include "node/reception.hpp"
 #include "roles/factory/make_role.hpp"
+#include "roles/gateway/gateway.hpp"
 #include "roles/gateway/ingest/quote_lanes.hpp"
 #include "roles/publisher/publisher.hpp"
 #include "supervisor/hangup.hpp"
@@ -172,6 +173,9 @@ void run(const Options& options, const Cluster& file, bool& is_double) {
   }
   if (spec.role == RoleKind::kPublisher) ask_to_run_promptly();
   const auto role = make_own_role(env, cluster, spec, is_double);
+  if (const auto* gateway = dynamic_cast<const Gateway*>(role.get())) {
+    env.pace([gateway] { return gateway->calm(); });
+  }
   wire::NodeStatus identity;
   identity.set_pid(::getpid());
   identity.set_machine(options.machine);
@@ -260,7 +264,7 @@ void add_node(CLI::App& app) {
   command
       .add_option(
           "--busy-mb-s", options->busy_mb_s,
-          "The traffic at which a gateway moves its busy links to threads; 0 uses all its threads")
+          "The traffic at which a gateway moves its links to threads; 0 uses all its threads")
       ->envname("COMOVE_BUSY_MB_S")
       ->check(CLI::NonNegativeNumber)
       ->capture_default_str();

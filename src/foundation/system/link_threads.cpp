@@ -4,9 +4,8 @@
 
 #include <algorithm>
 #include <boost/asio/post.hpp>
+#include <boost/asio/use_future.hpp>
 #include <thread>
-
-#include "system/threaded_link.hpp"
 
 namespace comove {
 namespace {
@@ -16,13 +15,16 @@ namespace asio = boost::asio;
 constexpr Duration kReviewPeriod = 200ms;
 /// A link's rate is a mean over about this many periods, so that a short burst moves nothing.
 constexpr double kMemory = 5;
-/// A link with less than this share of a busy node's bytes gains less than its wake-ups cost.
-constexpr double kFairShare = 1.0 / 64;
+/// A node stays busy until its traffic has fallen to this share of what made it so.
+constexpr double kQuietShare = 0.5;
+/// A link changes threads if its neighbours carry this much more than its new ones would.
+constexpr double kWorthMovingBytesPerS = 8e6;
 constexpr unsigned kMaxThreads = 4;
 
 /// The loop wakes each thread for each round of messages, so it has no more than it could fill.
 unsigned count_threads(unsigned cores) {
-  return cores < 4 ? 1 : std::clamp(cores / 4, 2U, kMaxThreads);
+  if (getenv("LINKS")) return atoi(getenv("LINKS"));  // TRIAL
+  return std::clamp(cores / 2, 1U, kMaxThreads);
 }
 
 }  // namespace
@@ -81,43 +83,51 @@ class LinkThreads::WatchedLink final : public Link {
   }
   double bytes_per_s() const { return bytes_per_s_; }
 
-  /// Null while it has none.
+  /// Null while it is on the node's loop.
   Thread* thread() const { return thread_; }
 
   /// A caller's first message sets the limits for the rest, so none may be parsed ahead of it.
-  bool may_move() const { return thread_ == nullptr && at_home_->last_frame_bytes() > 0; }
+  bool may_move() const {
+    return away_ || (thread_ == nullptr && at_home_->last_frame_bytes() > 0);
+  }
 
-  void move_to(Thread& thread) {
-    thread_ = &thread;
-    at_home_->move_to(thread.io, [this](Handlers handlers, bool was_paused) {
-      away_ =
-          make_threaded_link(std::move(at_home_), owner_.home_, thread_->io, owner_.env_.metrics());
+  void move_to(Thread* thread) {
+    if (thread_ != nullptr) thread_->bytes_per_s -= bytes_per_s_;
+    thread_ = thread;
+    if (thread_ != nullptr) thread_->bytes_per_s += bytes_per_s_;
+    asio::io_context& io = thread != nullptr ? thread->io : owner_.home_.io;
+    if (away_) return away_->move_to(io);
+    at_home_->move_to(io, [this, &io](Handlers handlers, bool was_paused) {
+      away_ = make_threaded_link(std::move(at_home_), owner_.home_, io);
       away_->set_handlers(std::move(handlers));
       away_->set_paused(was_paused);
     });
   }
 
  private:
-  Link& link() const { return at_home_ ? *at_home_ : *away_; }
+  Link& link() const { return at_home_ ? static_cast<Link&>(*at_home_) : *away_; }
 
   LinkThreads& owner_;
   std::list<WatchedLink*>::iterator place_;
   /// Exactly one of these two is set.
   std::unique_ptr<MovableLink> at_home_;
-  std::unique_ptr<Link> away_;
+  std::unique_ptr<ThreadedLink> away_;
   Thread* thread_ = nullptr;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t measured_bytes_ = 0;
   double bytes_per_s_ = 0;
 };
 
-LinkThreads::LinkThreads(Env& env, asio::io_context& home, double busy_bytes_per_s)
+LinkThreads::LinkThreads(Env& env, const Home& home, double busy_bytes_per_s)
     : env_(env),
       home_(home),
       busy_bytes_per_s_(busy_bytes_per_s),
       reviewer_(env.every(kReviewPeriod, [this] { review(); })) {}
 
-LinkThreads::~LinkThreads() = default;
+// A link may be on its way from any thread to any other, so all close theirs before one ends.
+LinkThreads::~LinkThreads() {  // NOLINT(bugprone-exception-escape)
+  for (const auto& thread : threads_) asio::post(thread->io, asio::use_future).wait();
+}
 
 std::unique_ptr<Link> LinkThreads::watch(std::unique_ptr<MovableLink> link) {
   return std::make_unique<WatchedLink>(*this, std::move(link));
@@ -135,13 +145,22 @@ void LinkThreads::review() {
     ++moved;
   }
   env_.metrics().set("threaded_links", moved);
-  if (bytes_per_s < busy_bytes_per_s_) return;
+  is_busy_ = bytes_per_s >= busy_bytes_per_s_ * (is_busy_ ? kQuietShare : 1);
+  home_.pacer.set_busy(is_busy_);
   for (WatchedLink* link : links_) {
-    if (!link->may_move() || link->bytes_per_s() < kFairShare * busy_bytes_per_s_) continue;
-    Thread& thread = least_busy_thread();
-    thread.bytes_per_s += link->bytes_per_s();
-    link->move_to(thread);
+    if (!link->may_move()) continue;
+    if (Thread* best = place_for(*link); best != link->thread()) link->move_to(best);
   }
+}
+
+/// So a link that carries much soon has a thread to itself, and the rest share few.
+LinkThreads::Thread* LinkThreads::place_for(const WatchedLink& link) {
+  if (!is_busy_) return nullptr;
+  Thread& best = least_busy_thread();
+  Thread* own = link.thread();
+  const bool stays = own != nullptr && own->bytes_per_s - link.bytes_per_s() <
+                                           best.bytes_per_s + kWorthMovingBytesPerS;
+  return stays ? own : &best;
 }
 
 LinkThreads::Thread& LinkThreads::least_busy_thread() {

@@ -9,19 +9,19 @@
 #include <vector>
 
 #include "runtime/env.hpp"
-#include "system/tcp_link.hpp"
+#include "system/threaded_link.hpp"
 
 namespace comove {
 
-/// Takes the sockets, TLS and parsing of busy links off a node's loop.
+/// Takes the sockets, TLS and parsing of links off a busy node's loop.
 ///
 /// A thread costs each message two more wake-ups, so a link starts on the loop, and a quiet node
-/// has no such threads. Once the node's links together are busy, those that carry a fair share of
-/// the bytes move to the threads, and they stay there until they close.
+/// has no such threads. While the node's links together are busy they are all on the threads, and
+/// the loop is paced. They come back once they are quiet.
 class LinkThreads {
  public:
   /// The node is busy at `busy_bytes_per_s`, sent and received. With 0, every link moves.
-  LinkThreads(Env& env, boost::asio::io_context& home, double busy_bytes_per_s);
+  LinkThreads(Env& env, const Home& home, double busy_bytes_per_s);
   /// Every link must be gone by now.
   ~LinkThreads();
 
@@ -32,11 +32,14 @@ class LinkThreads {
   class Thread;
 
   void review();
+  /// Null stands for the node's loop.
+  Thread* place_for(const WatchedLink& link);
   Thread& least_busy_thread();
 
   Env& env_;
-  boost::asio::io_context& home_;
+  Home home_;
   double busy_bytes_per_s_;
+  bool is_busy_ = false;
   std::list<WatchedLink*> links_;
   /// Empty until the first link moves.
   std::vector<std::unique_ptr<Thread>> threads_;

@@ -37,6 +37,7 @@ struct SystemEnv::Parts {
   std::unique_ptr<Disk> disk;
   Metrics discarded_metrics;
   Metrics* metrics = &discarded_metrics;
+  Pacer pacer;
   // After `io`, to which their threads post.
   std::unique_ptr<HandshakeQueue> handshakes;
   std::optional<LinkThreads> link_threads;
@@ -71,7 +72,12 @@ SystemEnv::~SystemEnv() = default;
 
 void SystemEnv::run() {
   auto busy = asio::make_work_guard(io());
-  io().run();
+  while (io().run_one() > 0) {
+    if (!parts_->pacer.is_pacing()) continue;
+    const Instant began = now();
+    io().poll();
+    parts_->pacer.rest(began);
+  }
   busy.reset();  // If that was the last work it stops the loop, so it comes before the restart.
   io().restart();
 }
@@ -89,8 +95,10 @@ Handle SystemEnv::on_interrupt(std::function<void()> callback) {
 }
 
 void SystemEnv::use_link_threads(double busy_bytes_per_s) {
-  parts_->link_threads.emplace(*this, io(), busy_bytes_per_s);
+  parts_->link_threads.emplace(*this, Home{io(), metrics(), parts_->pacer}, busy_bytes_per_s);
 }
+
+void SystemEnv::pace(std::function<Duration()> calm) { parts_->pacer.set_calm(std::move(calm)); }
 
 asio::io_context& SystemEnv::io() { return parts_->io; }
 

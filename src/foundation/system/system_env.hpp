@@ -37,6 +37,10 @@ class SystemEnv final : public Env {
   /// carry this many bytes a second. Their handlers are still called by run().
   void use_link_threads(double busy_bytes_per_s);
 
+  /// While the links are on threads, the loop may let input gather for a moment between its turns,
+  /// but never for longer than `calm` says. A result or a question wakes it at once.
+  void pace(std::function<Duration()> calm);
+
   boost::asio::io_context& io();
   /// Null without credentials. The client's trusts only the cluster's authority; the server's is
   /// null too where there is no private key.

@@ -32,6 +32,12 @@ constexpr std::size_t kMaxEncryptedPerWrite = 256 << 10;
 // Callers are sent keepalives, so this is how long a vanished one holds its place.
 constexpr unsigned kCallerTimeoutMs = 20'000;
 
+/// Any thread may read these, so they stay the same when a link moves.
+struct Counts {
+  std::atomic<std::size_t> backlog_bytes = 0;
+  std::atomic<std::uint64_t> received_bytes = 0;
+};
+
 /// The socket and its unfinished operations, which outlive the Link for as long as they need.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
@@ -69,9 +75,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (state_ != State::kOpen) return;
     metrics_.add("sent_messages", 1);
     metrics_.add("sent_bytes", frame->size());
-    backlog_bytes += frame->size();
+    counts->backlog_bytes += frame->size();
     outbox_.push_back(std::move(frame));
-    if (backlog_bytes > Link::kMaxBacklogBytes) {
+    if (counts->backlog_bytes > Link::kMaxBacklogBytes) {
       return soon([this] { fail("the peer is not reading"); });
     }
     write();
@@ -111,8 +117,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::shared_ptr<const Link::Handlers> handlers;
   wire::FrameReader reader;
   std::string peer;
-  std::atomic<std::size_t> backlog_bytes = 0;
-  std::atomic<std::uint64_t> received_bytes = 0;
+  std::shared_ptr<Counts> counts = std::make_shared<Counts>();
 
  private:
   enum class State { kOpen, kFinishing, kClosed };
@@ -199,8 +204,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                              nullptr, uncounted, 0);
     next->reader = std::move(reader);
     next->peer = peer;
-    next->backlog_bytes = backlog_bytes.load();
-    next->received_bytes = received_bytes.load();
+    next->counts = counts;
     next->tls_ = std::move(tls_);
     next->outbox_ = std::move(outbox_);
     next->front_written_ = front_written_;
@@ -243,7 +247,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void take(std::size_t bytes) {
     if (bytes == 0) return;
-    received_bytes += bytes;
+    counts->received_bytes += bytes;
     metrics_.add("received_bytes", bytes);
     // Closing with input unread would reset away our own last words.
     if (state_ == State::kOpen) reader.filled(bytes);
@@ -338,7 +342,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     write_error_ = error;
     if (error) return paused_ ? fail(describe(error)) : void();
     writing_ = false;
-    backlog_bytes -= bytes;
+    counts->backlog_bytes -= bytes;
     if (state_ != State::kClosed) write();
   }
 
@@ -378,7 +382,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 class TcpLink final : public MovableLink {
  public:
-  explicit TcpLink(std::shared_ptr<Connection> connection) : connection_(std::move(connection)) {}
+  explicit TcpLink(std::shared_ptr<Connection> connection)
+      : counts_(connection->counts), connection_(std::move(connection)) {}
   TcpLink(const TcpLink&) = delete;
   TcpLink& operator=(const TcpLink&) = delete;
   ~TcpLink() override {  // NOLINT(bugprone-exception-escape)
@@ -390,8 +395,8 @@ class TcpLink final : public MovableLink {
     connection_->handlers = std::make_shared<const Handlers>(std::move(handlers));
   }
   void send(wire::Frame frame) override { connection_->send(std::move(frame)); }
-  std::size_t backlog_bytes() const override { return connection_->backlog_bytes; }
-  std::uint64_t received_bytes() const override { return connection_->received_bytes; }
+  std::size_t backlog_bytes() const override { return counts_->backlog_bytes; }
+  std::uint64_t received_bytes() const override { return counts_->received_bytes; }
   std::uint64_t lost_packets() const override { return connection_->lost_packets(); }
   void set_paused(bool paused) override { connection_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override {
@@ -411,6 +416,7 @@ class TcpLink final : public MovableLink {
   std::size_t last_frame_bytes() const override { return connection_->reader.last_frame_bytes(); }
 
  private:
+  std::shared_ptr<const Counts> counts_;
   std::shared_ptr<Connection> connection_;
 };
 

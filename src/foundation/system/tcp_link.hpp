@@ -27,7 +27,7 @@ class MovableLink : public Link {
 
   /// Stops at the next point at which no read or write is under way, and then calls `on_moved`,
   /// unless it has closed or is gone. From then on it belongs to the thread that runs `io`, and
-  /// counts nothing in the metrics. Call it once.
+  /// counts nothing in the metrics. A call replaces a move that has yet to be made.
   virtual void move_to(boost::asio::io_context& io, OnMoved on_moved) = 0;
 
   /// Goes on after the move.

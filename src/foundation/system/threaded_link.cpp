@@ -5,6 +5,7 @@
 #include <deque>
 #include <mutex>
 #include <optional>
+#include <variant>
 #include <vector>
 
 #include "base/error.hpp"
@@ -19,6 +20,13 @@ constexpr std::size_t kMaxReadAheadBytes = 256 << 10;
 /// What a message counts for besides, so that a flood of empty ones is bounded too.
 constexpr std::size_t kMessageBytes = 64;
 
+/// These are of a steady flow, whose senders expect to wait for a commit or for nothing. Results
+/// and questions are not.
+bool can_wait(const wire::Message& message) {
+  return message.has_feed() || message.has_log() || message.has_catalog() ||
+         message.has_clock_probe() || message.has_keepalive();
+}
+
 /// What the link's thread has heard.
 struct News {
   std::deque<wire::Message> messages;
@@ -31,23 +39,24 @@ struct News {
 /// method runs on one of the two, and each member belongs to one or to the mutex.
 class Ferry : public std::enable_shared_from_this<Ferry> {
  public:
-  Ferry(std::unique_ptr<MovableLink> link, asio::io_context& home, asio::io_context& away,
-        Metrics& metrics)
-      : home_(home),
-        away_(away),
-        metrics_(metrics),
+  using Action = std::function<void()>;
+
+  Ferry(std::unique_ptr<MovableLink> link, const Home& home, asio::io_context& away)
+      : home_(home.io),
+        pacer_(home.pacer),
+        metrics_(home.metrics),
         counters_(*link),
         counted_bytes_(link->received_bytes()),
-        link_(std::move(link)) {}
+        link_(std::move(link)),
+        lost_packets_(link_->lost_packets()),
+        away_(&away) {}
 
   // At home.
 
   void start() {
-    go(away_, [this] {
-      link_->set_handlers({[this](wire::Message& message) { hear(message); },
-                           [this](std::string_view reason) { hear_end(reason); }});
-      link_->resume();
-    });
+    settle({[this](wire::Message& message) { hear(message); },
+            [this](std::string_view reason) { hear_end(reason); }},
+           false, *away_);
   }
 
   void send(wire::Frame frame) {
@@ -55,12 +64,12 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
     metrics_.add("sent_messages", 1);
     metrics_.add("sent_bytes", frame->size());
     unsent_bytes_ += frame->size();
-    const std::scoped_lock lock{mutex_};
-    if (unsent_.empty()) go(away_, [this] { pass_frames(); });
-    unsent_.push_back(std::move(frame));
+    order(std::move(frame));
+    if (!paused_) return;
     // As on one thread, a paused link learns of its end by writing.
-    if (const auto& end = taken_.end ? taken_.end : posted_.end; paused_ && end) {
-      go(home_, [this, reason = *end] { return paused_ ? close(reason) : void(); });
+    const std::scoped_lock lock{mutex_};
+    if (const auto& end = taken_.end ? taken_.end : posted_.end) {
+      go_home([this, reason = *end] { return paused_ ? close(reason) : void(); });
     }
   }
 
@@ -72,19 +81,33 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   std::uint64_t received_bytes() const {
     return is_open_ ? counters_.received_bytes() : counted_bytes_;
   }
-
-  void set_paused(bool paused) {
-    if (std::exchange(paused_, paused) && !paused) go(home_, [this] { deliver(); });
+  /// As of the call before, since only the link's thread may ask the socket.
+  std::uint64_t lost_packets() {
+    order([this] { lost_packets_ = std::max(lost_packets_.load(), link_->lost_packets()); });
+    return lost_packets_;
   }
 
-  /// Runs `action` on the link's thread, after the frames that were sent before.
-  void tell_link(std::function<void(Link&)> action) {
-    if (is_open_) go(away_, [this, action = std::move(action)] { action(*link_); });
+  void set_paused(bool paused) {
+    if (std::exchange(paused_, paused) && !paused) go_home([this] { deliver(); });
+  }
+  void set_max_frame_bytes(std::size_t bytes) {
+    order([this, bytes] { link_->set_max_frame_bytes(bytes); });
+  }
+  void expect_client() {
+    order([this] { link_->expect_client(); });
+  }
+  void move_to(asio::io_context& io) {
+    order([this, &io] {
+      link_->move_to(io, [this, &io](Link::Handlers own, bool was_paused) {
+        settle(std::move(own), was_paused, io);
+      });
+    });
   }
 
   /// Calls on_close, if there are still handlers.
   void close(std::string_view reason) {
-    if (std::exchange(is_open_, false)) go(away_, [this] { link_.reset(); });
+    order([this] { link_.reset(); });
+    is_open_ = false;
     const auto last = std::exchange(handlers, nullptr);
     if (last && last->on_close) last->on_close(reason);
   }
@@ -92,8 +115,29 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   std::shared_ptr<const Link::Handlers> handlers;
 
  private:
-  void go(asio::io_context& where, auto action) {
-    asio::post(where, [self = shared_from_this(), action = std::move(action)] { action(); });
+  using Order = std::variant<wire::Frame, Action>;
+
+  void go_home(auto action) {
+    asio::post(home_, [self = shared_from_this(), action = std::move(action)] { action(); });
+  }
+
+  /// `action` is dropped if the link leaves `away` first. Its arrival does all that is left to do.
+  void go_away(asio::io_context& away, auto action) {
+    asio::post(away, [self = shared_from_this(), &away, action = std::move(action)] {
+      if (self->away_ == &away) action();
+    });
+  }
+
+  /// The link's thread carries these out in turn.
+  void order(Order order) {
+    if (!is_open_) return;
+    std::unique_lock lock{mutex_};
+    asio::io_context& away = *away_;
+    orders_.push_back(std::move(order));
+    const bool is_first = orders_.size() == 1;
+    lock.unlock();
+    if (&away == &home_) return obey();
+    if (is_first) go_away(away, [this] { obey(); });
   }
 
   void deliver() {
@@ -119,7 +163,7 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   /// One turn waits at a time, or a busy link would take ever more of them.
   void deliver_later() {
     if (std::exchange(has_turn_, true)) return;
-    go(home_, [this] {
+    go_home([this] {
       has_turn_ = false;
       deliver();
     });
@@ -128,31 +172,50 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   void take_news() {
     const std::uint64_t received = received_bytes();
     metrics_.add("received_bytes", received - std::exchange(counted_bytes_, received));
-    const std::scoped_lock lock{mutex_};
-    std::swap(taken_, posted_);
-    posted_.bytes = 0;
-    is_home_idle_ = taken_.messages.empty();
-    if (taken_.bytes >= kMaxReadAheadBytes) tell_link([](Link& link) { link.set_paused(false); });
+    {
+      const std::scoped_lock lock{mutex_};
+      std::swap(taken_, posted_);
+      posted_.bytes = 0;
+      is_home_idle_ = taken_.messages.empty();
+    }
+    if (taken_.bytes >= kMaxReadAheadBytes) order([this] { link_->set_paused(false); });
   }
 
   // Away.
 
-  void pass_frames() {
-    std::vector<wire::Frame> frames;
+  /// The last thing that a thread does with the link, which `io` serves from then on.
+  void settle(Link::Handlers own, bool paused, asio::io_context& io) {
+    link_->set_handlers(std::move(own));
+    link_->set_paused(paused);
+    const std::scoped_lock lock{mutex_};
+    away_ = &io;
+    go_away(io, [this] {
+      post_news();
+      if (link_) link_->resume();
+      obey();
+    });
+  }
+
+  void obey() {
+    std::vector<Order> orders;
     {
       const std::scoped_lock lock{mutex_};
-      frames.swap(unsent_);
+      orders.swap(orders_);
     }
-    for (wire::Frame& frame : frames) {
-      const std::size_t bytes = frame->size();
-      link_->send(std::move(frame));
+    for (Order& order : orders) {
+      if (const Action* action = std::get_if<Action>(&order)) {
+        (*action)();
+        continue;
+      }
+      const std::size_t bytes = std::get<wire::Frame>(order)->size();
+      link_->send(std::get<wire::Frame>(std::move(order)));
       unsent_bytes_ -= bytes;
     }
   }
 
   /// What one read brought is handed over together, so that the node sees it in one turn.
   void hear(wire::Message& message) {
-    if (heard_.messages.empty()) go(away_, [this] { post_news(); });
+    if (heard_.messages.empty()) go_away(*away_, [this] { post_news(); });
     heard_.messages.push_back(std::move(message));
     heard_.bytes += link_->last_frame_bytes() + kMessageBytes;
   }
@@ -163,17 +226,23 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   }
 
   void post_news() {
-    const std::scoped_lock lock{mutex_};
+    if (heard_.messages.empty() && !heard_.end) return;
+    const bool is_urgent = heard_.end || !std::ranges::all_of(heard_.messages, can_wait);
+    std::unique_lock lock{mutex_};
     std::ranges::move(heard_.messages, std::back_inserter(posted_.messages));
-    posted_.bytes += heard_.bytes;
-    if (heard_.end) posted_.end = heard_.end;
-    heard_ = {};
-    if (link_ && posted_.bytes >= kMaxReadAheadBytes) link_->set_paused(true);
-    if (std::exchange(is_home_idle_, false)) go(home_, [this] { deliver(); });
+    posted_.bytes += std::exchange(heard_.bytes, 0);
+    if (heard_.end) posted_.end = std::exchange(heard_.end, std::nullopt);
+    const bool is_full = posted_.bytes >= kMaxReadAheadBytes;
+    const bool was_home_idle = std::exchange(is_home_idle_, false);
+    lock.unlock();
+    heard_.messages.clear();
+    if (link_ && is_full) link_->set_paused(true);
+    if (was_home_idle) go_home([this] { deliver(); });
+    if (is_urgent || is_full) pacer_.interrupt();
   }
 
   asio::io_context& home_;
-  asio::io_context& away_;
+  Pacer& pacer_;
 
   // Home's.
   Metrics& metrics_;
@@ -189,22 +258,25 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   News heard_;
 
   std::atomic<std::size_t> unsent_bytes_ = 0;
+  std::atomic<std::uint64_t> lost_packets_;
   std::mutex mutex_;
-  std::vector<wire::Frame> unsent_;
+  /// Only the thread that runs it changes it, and holds the mutex for that.
+  std::atomic<asio::io_context*> away_;
+  std::vector<Order> orders_;
   News posted_;
   /// Home found nothing when it last looked, and will not look again unless it is woken.
   bool is_home_idle_ = true;
 };
 
-class ThreadedLink final : public Link {
+class FerriedLink final : public ThreadedLink {
  public:
-  ThreadedLink(std::shared_ptr<Ferry> ferry, std::string peer)
+  FerriedLink(std::shared_ptr<Ferry> ferry, std::string peer)
       : ferry_(std::move(ferry)), peer_(std::move(peer)) {
     ferry_->start();
   }
-  ThreadedLink(const ThreadedLink&) = delete;
-  ThreadedLink& operator=(const ThreadedLink&) = delete;
-  ~ThreadedLink() override {  // NOLINT(bugprone-exception-escape)
+  FerriedLink(const FerriedLink&) = delete;
+  FerriedLink& operator=(const FerriedLink&) = delete;
+  ~FerriedLink() override {  // NOLINT(bugprone-exception-escape)
     ferry_->handlers.reset();
     ferry_->close({});
   }
@@ -215,11 +287,11 @@ class ThreadedLink final : public Link {
   void send(wire::Frame frame) override { ferry_->send(std::move(frame)); }
   std::size_t backlog_bytes() const override { return ferry_->backlog_bytes(); }
   std::uint64_t received_bytes() const override { return ferry_->received_bytes(); }
+  std::uint64_t lost_packets() const override { return ferry_->lost_packets(); }
   void set_paused(bool paused) override { ferry_->set_paused(paused); }
-  void set_max_frame_bytes(std::size_t bytes) override {
-    ferry_->tell_link([bytes](Link& link) { link.set_max_frame_bytes(bytes); });
-  }
-  void expect_client() override { ferry_->tell_link(&Link::expect_client); }
+  void set_max_frame_bytes(std::size_t bytes) override { ferry_->set_max_frame_bytes(bytes); }
+  void expect_client() override { ferry_->expect_client(); }
+  void move_to(asio::io_context& io) override { ferry_->move_to(io); }
   std::string peer() const override { return peer_; }
 
  private:
@@ -229,11 +301,11 @@ class ThreadedLink final : public Link {
 
 }  // namespace
 
-std::unique_ptr<Link> make_threaded_link(std::unique_ptr<MovableLink> moved, asio::io_context& home,
-                                         asio::io_context& away, Metrics& metrics) {
+std::unique_ptr<ThreadedLink> make_threaded_link(std::unique_ptr<MovableLink> moved,
+                                                 const Home& home, asio::io_context& away) {
   std::string peer = moved->peer();
-  return std::make_unique<ThreadedLink>(
-      std::make_shared<Ferry>(std::move(moved), home, away, metrics), std::move(peer));
+  return std::make_unique<FerriedLink>(std::make_shared<Ferry>(std::move(moved), home, away),
+                                       std::move(peer));
 }
 
 }  // namespace comove

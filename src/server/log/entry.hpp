@@ -52,6 +52,11 @@ inline Entry make_loss(Position at, Index checkpoint) {
 
 inline bool is_loss(const wire::LogEntry& entry) { return entry.barrier() && entry.key() != 0; }
 
+/// Whether screens may be waiting for it. Only their senders wait for quotes and the catalog.
+inline bool is_urgent(const wire::LogEntry& entry, const Config& config) {
+  return entry.barrier() || (!entry.stream().empty() && entry.stream() != config.carried_stream);
+}
+
 /// What an entry counts for against a byte bound: roughly its size in memory.
 inline std::size_t weight(const wire::LogEntry& entry) { return entry.payload().size() + 160; }
 

@@ -73,7 +73,9 @@ class Log final : public ReplicatedLog {
       entry.set_stream(std::move(mark->stream));
       entry.set_key(mark->key);
     }
+    const bool is_urgent = log::is_urgent(entry, config_);
     const Index index = member_.submit(std::move(entry));
+    if (is_urgent) last_urgent_ = index;
     pending_.push_back({index, bytes, env_.now()});
     pending_bytes_ += bytes;
     wake();
@@ -81,6 +83,10 @@ class Log final : public ReplicatedLog {
   }
 
   std::size_t pending_bytes() const override { return pending_bytes_; }
+
+  bool has_urgent_entries() const override {
+    return !pending_.empty() && pending_.front().index <= last_urgent_;
+  }
 
   void save_checkpoint(Index index, std::string state, std::vector<Mark> keep_from) override {
     invariant(index <= applier_.applied(), "a checkpoint is of applied entries");
@@ -606,6 +612,7 @@ class Log final : public ReplicatedLog {
   std::optional<Index> told_reign_;
   std::deque<Pending> pending_;
   std::size_t pending_bytes_ = 0;
+  Index last_urgent_ = 0;
   /// Each is owned by its caller's handle.
   std::vector<std::weak_ptr<Confirmation>> confirmations_;
   bool catching_up_ = true;

@@ -248,6 +248,10 @@ class ReplicatedLog {
   /// Bytes appended but not yet applied. The caller bounds this, by not appending.
   virtual std::size_t pending_bytes() const = 0;
 
+  /// Whether any of those entries has a mark of a stream other than Config::carried_stream. Seals
+  /// and results do, and screens wait for them.
+  virtual bool has_urgent_entries() const = 0;
+
   /// Stores, in the background, the listener's state after applying `index`. Every replica saves
   /// its own. A restart replays from the latest, so save one every few seconds. Retention keeps
   /// the entries of each `keep_from`'s stream from its key on, and all that lies between them and

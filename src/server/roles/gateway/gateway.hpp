@@ -49,6 +49,10 @@ class Gateway : public Role, private log::Listener {
   bool bears_out(UnixNanos wall) const override { return clock_.bears_out(wall); }
   std::optional<wire::LogTag> log_tag() const override;
 
+  /// For how much longer no seal or result will be waiting for this gateway, unless one is sent to
+  /// it. Only a leader can know that.
+  Duration calm() const;
+
   /// For simulations, in place of `comove gateways`.
   log::ReplicatedLog& replica() { return *log_; }
 
