@@ -1,5 +1,5 @@
 // Times a judge's front as a crash enters the window, in the versions after it, and as it leaves,
-// with flushed caches.
+// with flushed caches. Or times it as a market's windows fill, at its start or after a late feed.
 #include <fmt/ranges.h>
 #include <hwy/targets.h>
 
@@ -25,6 +25,7 @@ struct Options {
   int versions = 10;
   bool leaves = true;
   bool prepares = true;
+  bool fills = false;
   unsigned threads = 1;
 };
 
@@ -72,12 +73,15 @@ void run(const Options& options) {
   std::deque<Front> fronts;
   for (int view = 0; view < settings.views_size(); ++view) fronts.emplace_back(crew);
   const int length = static_cast<int>(settings.window());
-  const int end = options.leaves ? length + kWarmUp : options.versions;
-  for (int i = -length - kCrashAfter; i < end; ++i) {
+  const int end = options.leaves && !options.fills ? length + kWarmUp : options.versions;
+  for (int i = options.fills ? -options.market.late_steps : -length - kCrashAfter; i < end; ++i) {
     wire::Step step = steps.next();
     *step.mutable_settings() = settings;
-    tape.push(step);
+    const double tape_ms = time_ms([&] { tape.push(step); });
+    const double ahead_ms = time_ms([&] { tape.prepare(); });
     if (i < -kWarmUp || (i >= options.versions && i < length - 2 * kWarmUp)) continue;
+    fmt::print("{:4} {:9}: {:6.1f} ms, then {:6.1f} preparing; {} slots, {} gaps\n", i, "tape",
+               tape_ms, ahead_ms, step.returns_size(), step.gap_returns_size());
     for (std::size_t view = 0; const WindowPtr& window : tape.windows())
       fronts[view++].play(i, window, i < 0 || options.prepares);
   }
@@ -94,10 +98,13 @@ int main(int argc, char** argv) try {
   app.add_flag("!--stays", options.leaves, "End before the crash leaves the window");
   app.add_flag("!--calm", options.market.crashes, "Leave the crash out");
   app.add_flag("!--behind", options.prepares, "Prepare nothing from the crash on");
+  app.add_flag("--fills", options.fills, "Time the first versions that have returns");
+  app.add_option("--late", options.market.late_steps, "So many before those get only late quotes");
   app.add_option("--threads", options.threads);
   app.add_flag_callback(
       "--avx2", [] { hwy::SetSupportedTargetsForTest(HWY_AVX2); }, "Use nothing better than AVX2");
   CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
   comove::bench::run(options);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());

@@ -23,6 +23,8 @@ struct MarketFlags {
   std::uint64_t seed = 1;
   std::optional<double> tails;
   bool crashes = false;
+  /// For so many steps from the start, quotes come too late to give returns.
+  int late_steps = 0;
   std::uint32_t window = generator::kWindow;
   std::vector<std::string> views = {"plain"};
 
@@ -57,13 +59,40 @@ struct MarketFlags {
   }
 };
 
+/// A market beside a timely line of one symbol, which has its first versions sealed without it.
+class LateFeed : public QuoteSource {
+ public:
+  LateFeed(QuoteSource& market, Duration late_for) : market_(market), late_for_(late_for) {}
+
+  std::span<const Quote> next() override {
+    const std::span<const Quote> block = market_.next();
+    if (block.empty()) return block;
+    if (!first_) first_ = block.front().time;
+    if (block.back().time + kLag >= *first_ + late_for_) return block;
+    quotes_.assign(block.begin(), block.end());
+    quotes_.back().symbol = SymbolId{0};
+    quotes_.back().time += kLag;
+    return quotes_;
+  }
+  std::span<const std::string> symbols() const override { return market_.symbols(); }
+
+ private:
+  static constexpr Duration kLag = 20s;
+
+  QuoteSource& market_;
+  Duration late_for_;
+  std::optional<UnixNanos> first_;
+  std::vector<Quote> quotes_;
+};
+
 /// The steps of a generated market.
 class MarketSteps {
  public:
   explicit MarketSteps(const MarketFlags& flags)
       : quotes_(
             {.profile = profile(flags), .seed = flags.seed, .start = to_version(1'800'000'000)}),
-        steps_(quotes_, flags.settings()) {}
+        feed_(quotes_, flags.late_steps * 1s),
+        steps_(feed_, flags.settings()) {}
 
   wire::Step next() { return *steps_.next(); }
 
@@ -90,6 +119,7 @@ class MarketSteps {
   }
 
   generator::Generator quotes_;
+  LateFeed feed_;
   SourceStepper steps_;
 };
 
