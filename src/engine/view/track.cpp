@@ -68,6 +68,8 @@ Track::Track(const Shape& shape, const std::deque<TapeEntry>& entries,
     if (end - at > shape.length) continue;
     window_.market_.sum += place.market;
     window_.market_.squares += static_cast<__int128_t>(place.market) * place.market;
+    accumulate(place.gaps, 1);
+    accumulate(place.passed_over, 1);
     places[shape.length - (end - at)] = std::move(place);
   }
   window_.places_ = Places(places);
@@ -185,18 +187,12 @@ Window Track::window(std::shared_ptr<const wire::Step> step, int view_index,
 
 void Track::count_moves(std::span<const Vertex> slots) {
   if (slots.empty()) return;
-  std::vector<const Jumps*> jumps;
-  for (const Place& place : places()) {
-    for (const Jumps* some : {&place.gaps, &place.passed_over}) {
-      if (*some) jumps.push_back(some);
-    }
-  }
   window_.for_each_series(&Place::step_returns, slots, [&](Vertex v, auto series) {
     SlotSums& sums = own_sums();
     sums.count_moves(v, series);
     if (window_.symbols_->columns[v] == kNoColumn) return;
-    const std::uint64_t key = window_.symbols_->keys[v];
-    for (const Jumps* some : jumps) sums.add_price_change(v, jump_of(*some, key));
+    const auto jumps = jump_sums_.find(window_.symbols_->keys[v]);
+    if (jumps != jump_sums_.end()) sums.add_price_change(v, jumps->second);
   });
 }
 
@@ -287,6 +283,8 @@ void Track::clamp_returns(Place& place, std::span<const std::uint64_t> keys) {
 void Track::accumulate(const Jumps& jumps, int sign) {
   if (!jumps) return;
   for (const Jump& jump : *jumps) {
+    const auto sum = jump_sums_.try_emplace(jump.key).first;
+    if ((sum->second += sign * jump.value) == 0) jump_sums_.erase(sum);
     const auto slot = slots_.find(jump.key);
     if (slot != slots_.end()) own_sums().add_price_change(slot->second, sign * jump.value);
   }

@@ -112,6 +112,9 @@ class Track {
   std::vector<Vertex> uncounted_;
   /// The slot of each holder, by its key.
   absl::flat_hash_map<std::uint64_t, Vertex> slots_;
+  /// By key: the sum of an instrument's jumps in the window, unless that is 0. A late feed gives
+  /// every instrument one at every place, and then all of them a slot at once.
+  absl::flat_hash_map<std::uint64_t, std::int64_t> jump_sums_;
   /// By column: the returns over the horizon, before the clamp.
   std::vector<std::int64_t> totals_;
   CapWatch cap_watch_;

@@ -51,5 +51,37 @@ TEST(PriceChange, KeepsAGapFromBeforeTheInstrumentHadItsSlot) {
   EXPECT_EQ(tape.windows().front()->price_change(1), 720);
 }
 
+/// A feed that is later than `max_gap` gives every instrument a gap at every step, and no slot.
+TEST(PriceChange, HasTheGapsOfALateFeedThatAreStillInTheWindowWhenItsInstrumentsGetSlots) {
+  constexpr int kWindow = 8;
+  constexpr int kLateSteps = 20;
+  constexpr int kSlots = 50;
+  // Some of the sums pass through 0.
+  const auto gap = [](int turn, int v) { return (turn + v) % 5 == 0 ? -4 * v - 4 : v + 1; };
+  for (const bool is_reopened : {false, true}) {
+    Steps steps{settings_for({}, kWindow, 5000)};
+    Tape tape;
+    for (int turn = 0; turn < kLateSteps; ++turn) {
+      wire::Step step = steps.next({1});
+      for (int v = 1; v < kSlots; ++v) {
+        step.add_gap_symbols("S" + std::to_string(v));
+        step.add_gap_returns(gap(turn, v));
+      }
+      tape.push(step);
+    }
+    if (is_reopened) tape.close_views();
+    for (int timely = 1; timely <= kWindow + 1; ++timely) {
+      const int slots = std::min(kSlots, 7 * timely);
+      tape.push(steps.next(Returns(slots)));
+      for (int v = 1; v < slots; ++v) {
+        int sum = 0;
+        for (int turn = kLateSteps + timely - kWindow; turn < kLateSteps; ++turn)
+          sum += gap(turn, v);
+        ASSERT_EQ(tape.windows().front()->price_change(v), sum) << timely << " " << v;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace comove::test
