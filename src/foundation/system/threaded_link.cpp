@@ -87,6 +87,12 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
     return lost_packets_;
   }
 
+  bool has_unread() {
+    if (!taken_.messages.empty()) return true;
+    const std::scoped_lock lock{mutex_};
+    return !posted_.messages.empty();
+  }
+
   void set_paused(bool paused) {
     if (std::exchange(paused_, paused) && !paused) go_home([this] { deliver(); });
   }
@@ -288,6 +294,7 @@ class FerriedLink final : public ThreadedLink {
   std::size_t backlog_bytes() const override { return ferry_->backlog_bytes(); }
   std::uint64_t received_bytes() const override { return ferry_->received_bytes(); }
   std::uint64_t lost_packets() const override { return ferry_->lost_packets(); }
+  bool has_unread() const override { return ferry_->has_unread(); }
   void set_paused(bool paused) override { ferry_->set_paused(paused); }
   void set_max_frame_bytes(std::size_t bytes) override { ferry_->set_max_frame_bytes(bytes); }
   void expect_client() override { ferry_->expect_client(); }
