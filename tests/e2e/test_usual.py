@@ -13,7 +13,7 @@ from e2e.test_list_view_api import get, put
 
 from reference import Rules, View, read_returns
 from reference.usual import DAY, HOUR, Days
-from support import LocalCluster, comove, json_lines
+from support import LocalCluster, comove, json_lines, wait_for
 from support.made_market import link, names_of, noise, prices_of, write_quotes
 
 MONDAY = 1_699_886_400 - 600
@@ -104,13 +104,19 @@ def test_the_open_is_no_move_and_a_smaller_one_at_noon_is(tmp_path: Path) -> Non
 
 
 @pytest.mark.parametrize("step", [1, 60])
-def test_a_cluster_has_the_same_figures_whatever_restarts(tmp_path: Path, step: int) -> None:
+def test_a_cluster_has_the_same_figures_whatever_restarts(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str], step: int
+) -> None:
     def feed(first: int, until: int) -> None:
         part = prices[(prices.index >= first) & (prices.index < until)]
         cluster.run("feed", write_quotes(tmp_path / f"{first}.csv", part))
 
     def at(version: int, view: str = "default") -> dict[str, Any]:
         return get(cluster, f"/v1/results/{version}?view={view}")
+
+    def has_every_judge_read_the_past() -> bool:
+        logs.append(capfd.readouterr().err)
+        return all(f"{name} has read the earlier days" in "".join(logs) for name in readers)
 
     # At 1 s, ten steps of each day are remembered.
     opens = [start + 180 for start in WEEK]
@@ -125,16 +131,17 @@ def test_a_cluster_has_the_same_figures_whatever_restarts(tmp_path: Path, step: 
         feed(0, opens[-1] + 20 * step)
         unbroken = [at(version, view) for version in versions[75:440:9] for view in views]
         cluster.stop()
+        capfd.readouterr()
         cluster.start()
+        readers = [it["name"] + part for it in cluster.nodes("judge") for part in ("", "-lists")]
+        logs = []
         # Judges answer while they read the past, and until then leave out what rests on it.
-        for last in range(20, 70):
-            feed(opens[-1] + last * step, opens[-1] + (last + 1) * step)
-            recalled = [at(versions[420 + last], view) for view in views]
-            if all("usual_days" in result for result in recalled):
-                break
-            for result in recalled:
-                assert result["move_days"] == 5
-        feed(opens[-1] + (last + 1) * step, 2**40)
+        feed(opens[-1] + 20 * step, opens[-1] + 21 * step)
+        assert all(at(versions[440], view)["move_days"] == 5 for view in views)
+        wait_for(has_every_judge_read_the_past)
+        feed(opens[-1] + 21 * step, opens[-1] + 22 * step)
+        recalled = [at(versions[441], view) for view in views]
+        feed(opens[-1] + 22 * step, 2**40)
         newest = at(versions[-1])
         stored = json_lines(cluster.run("replay", "--from", versions[-1], "--json").stdout)
         rows = cluster.get(f"/v1/results/{versions[-1]}?format=csv")[1]

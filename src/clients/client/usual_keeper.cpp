@@ -1,5 +1,7 @@
 #include "client/usual_keeper.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -23,7 +25,13 @@ usual::PastPtr UsualKeeper::add(const wire::Step& step) {
     is_recalling_ = true;
     recall_after(kFirstPause);
   }
+  note_past();
   return memory_.past();
+}
+
+void UsualKeeper::note_past() {
+  const bool had_past = std::exchange(has_past_, memory_.past() != nullptr);
+  if (has_past_ && !had_past) spdlog::info("{} has read the earlier days", name_);
 }
 
 void UsualKeeper::forget() {
@@ -49,6 +57,7 @@ void UsualKeeper::recall() {
                      before = memory_.past()](const std::optional<Error>& error) {
     if (error) return recall_after(kLongestPause);
     memory_.finish(lack);
+    note_past();
     recall_after(std::min<Duration>(kLongestPause, kPausesPerQuery * (env_.now() - start)));
     if (on_recalled_ && memory_.past() != before) on_recalled_();
   };

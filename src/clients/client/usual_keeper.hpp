@@ -32,6 +32,7 @@ class UsualKeeper {
  private:
   void recall_after(Duration pause);
   void recall();
+  void note_past();
 
   Env& env_;
   Cluster cluster_;
@@ -39,6 +40,7 @@ class UsualKeeper {
   std::function<void()> on_recalled_;
   usual::Memory memory_;
   bool is_recalling_ = false;
+  bool has_past_ = false;
   /// Only while it is recalling, so that its links cost nothing otherwise.
   std::optional<Archive> archive_;
   /// The query, or the timer of the next.
