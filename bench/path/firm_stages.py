@@ -1,7 +1,7 @@
 """Prints bench_floor's stages for a planned cluster and the machines that play its screens.
 
     bench_floor --host HOST --start T --versions 60 --folder DIR \\
-        $(python3 bench/path/firm_stages.py CLUSTER SCREENS PRODUCER PLAYER...)
+        $(python3 bench/path/firm_stages.py CLUSTER INSTRUMENTS VIEWS SCREENS PRODUCER PLAYER...)
 
 The path is that of jobs.result_path, with two differences. The entry has every view's result, and
 the publishers are on their own machines. Each writes one copy to each screen of its players.
@@ -11,19 +11,19 @@ import sys
 import tomllib
 from pathlib import Path
 
-from jobs import JOBS, STEP_BYTES_PER_INSTRUMENT
+from jobs import STEP_BYTES_PER_INSTRUMENT
 
-VIEWS = 1000
 PACKED_BYTES, SENT_BYTES = 200, 1200
 """Of a list view's result in the prototype."""
 
 
-def stages(cluster: Path, screens: int, producer: str, players: list[str]) -> list[str]:
+def stages(cluster: Path, instruments: int, views: int, screens: int, producer: str,
+           players: list[str]) -> list[str]:
     hosts: dict[str, list[str]] = {}
     for table in tomllib.loads(cluster.read_text())["nodes"]:
         hosts.setdefault(table["role"], []).extend(table["hosts"] * table.get("per_host", 1))
     leader, *followers = hosts["gateway"][:3]
-    entry = JOBS["stress"].instruments * STEP_BYTES_PER_INSTRUMENT + VIEWS * PACKED_BYTES
+    entry = instruments * STEP_BYTES_PER_INSTRUMENT + views * PACKED_BYTES
     path = [f"producer,{producer},64,0,seal", f"seal,{leader},{entry},0,sync0+sync1"]
     for i, host in enumerate(followers):
         readers = "+".join(f"read{k}" for k in range(i, len(hosts["publisher"]), 2))
@@ -38,4 +38,5 @@ def stages(cluster: Path, screens: int, producer: str, players: list[str]) -> li
 
 
 if __name__ == "__main__":
-    print(*stages(Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3], sys.argv[4:]))
+    instruments, views, screens = map(int, sys.argv[2:5])
+    print(*stages(Path(sys.argv[1]), instruments, views, screens, sys.argv[5], sys.argv[6:]))
