@@ -6,14 +6,38 @@
 
 namespace comove {
 
+void Pacer::wake_soon(std::function<void()> wake) {
+  if (!is_gathering_) return wake();
+  if (wakes_.empty()) gathered_since_ = steady_now();
+  wakes_.push_back(std::move(wake));
+}
+
+void Pacer::review() {
+  if (!is_gathering_) return;
+  if (calm_() <= 0s) return stop_gathering();
+  if (!wakes_.empty() && steady_now() >= gathered_since_ + kLongestGathering) wake_all();
+}
+
+void Pacer::stop_gathering() {
+  is_gathering_ = false;
+  wake_all();
+}
+
+void Pacer::wake_all() {
+  for (const auto& wake : wakes_) wake();
+  wakes_.clear();
+}
+
 void Pacer::rest(Instant began) {
+  stop_gathering();
   if (!is_pacing()) return;
   static const Duration period = getenv("PACE") ? atoi(getenv("PACE")) * 1us : kPeriod;  // TRIAL
   const Duration left = std::min(began + period - steady_now(), calm_());
   if (left <= 0s) return;
   std::unique_lock lock{mutex_};
   interrupted_.wait_for(lock, left, [this] { return is_interrupted_; });
-  is_interrupted_ = false;
+  static const bool gathers = !getenv("NOGATHER");  // TRIAL
+  is_gathering_ = !std::exchange(is_interrupted_, false) && gathers;
 }
 
 void Pacer::interrupt() {

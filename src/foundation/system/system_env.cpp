@@ -1,5 +1,6 @@
 #include "system/system_env.hpp"
 
+#include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
 #include <utility>
@@ -72,11 +73,14 @@ SystemEnv::~SystemEnv() = default;
 
 void SystemEnv::run() {
   auto busy = asio::make_work_guard(io());
+  Pacer& pacer = parts_->pacer;
+  const absl::Cleanup at_the_end = [&] { pacer.stop_gathering(); };
   while (io().run_one() > 0) {
-    if (!parts_->pacer.is_pacing()) continue;
+    if (!pacer.is_pacing()) continue;
     const Instant began = now();
-    io().poll();
-    parts_->pacer.rest(began);
+    do pacer.review();
+    while (io().poll_one() > 0);
+    pacer.rest(began);
   }
   busy.reset();  // If that was the last work it stops the loop, so it comes before the restart.
   io().restart();

@@ -143,7 +143,11 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
     const bool is_first = orders_.size() == 1;
     lock.unlock();
     if (&away == &home_) return obey();
-    if (is_first) go_away(away, [this] { obey(); });
+    if (is_first) {
+      pacer_.wake_soon(
+          [self = shared_from_this(), this, &away] { go_away(away, [this] { obey(); }); });
+    }
+    pacer_.review();
   }
 
   void deliver() {

@@ -121,6 +121,43 @@ TEST_P(LinkThreadsTest, BusyLinksMoveInTheMiddleOfTheirFramesAndLoseNothing) {
   EXPECT_EQ(figures.values["received_bytes"], figures.values["sent_bytes"]);
 }
 
+TEST_P(LinkThreadsTest, LinksComeBackToAQuietNodeAndLeaveAgainAndLoseNothing) {
+  connect(1e6);
+  Random random{2};
+  std::size_t most_bytes = 0;
+  Handle sending = env.every(2ms, [&] {
+    for (End* end : {&client, &server}) {
+      if (end->link->backlog_bytes() < 1 << 20) end->send(random.below(most_bytes + 1));
+      end->link->set_paused(random.chance(0.3));
+    }
+  });
+  for (int round = 0; round < 2; ++round) {
+    most_bytes = 10'000;
+    run_until([&] { return have_moved(); });
+    most_bytes = 0;
+    run_until([&] { return figures.values["threaded_links"] == 0; });
+    run_until([&, enough = server.heard + 20] { return server.heard > enough; });
+  }
+  sending.reset();
+  for (End* end : {&client, &server}) end->link->set_paused(false);
+  run_until([&] { return server.heard == client.sent && client.heard == server.sent; });
+  EXPECT_EQ(figures.values["received_bytes"], figures.values["sent_bytes"]);
+  client.link.reset();
+  run_until([&] { return server.reason == "closed by the peer"; });
+}
+
+TEST_P(LinkThreadsTest, OnlyABusyLoopIsPaced) {
+  int rests = 0;
+  env.pace([&] { return ++rests, 1h; });
+  connect(1e6);
+  run_for(300ms);
+  EXPECT_EQ(rests, 0);
+  const Handle sending = env.every(2ms, [&] {
+    if (client.link->backlog_bytes() == 0) client.send(50'000);
+  });
+  run_until([&] { return rests > 10; });
+}
+
 TEST_P(LinkThreadsTest, APausedLinkReadsLittleAheadAndItsPeerBacksUp) {
   connect_and_move();
   server.link->set_paused(true);
