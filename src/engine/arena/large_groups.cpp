@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "arena/joiners.hpp"
+#include "arena/themes.hpp"
 
 namespace comove {
 namespace {
@@ -15,6 +16,8 @@ using Grain = RoundedSeries::Grain;
 constexpr Work kWorkDivisor = 8;
 /// A smaller clique at the top of a ranking is chance, and ends the search for leads.
 constexpr std::size_t kLeastLead = 16;
+/// Themes are not swept in quite the order of their groups' sizes.
+constexpr std::size_t kSpareSweeps = 2;
 
 /// The sets that have `least` slots of this market, the largest first.
 Groups large_among(const Groups& sets, std::size_t least, Vertex slots) {
@@ -89,11 +92,11 @@ LargeGroups::Choice LargeGroups::choose(KnownSeries& known, const Groups& leads,
   const Groups large = large_among(leads, least_, slots);
   for (const Clique& lead : large) {
     if (&lead == &large.front()) follow(series, lead);
-    if (is_new(lead)) sweep_off_top(series, lead, lead);
+    if (is_new(lead)) sweep_off_top(known, lead, lead);
     if (found_.empty()) break;
   }
   for (const Clique& moved : large_among(shocked, 1, slots)) {
-    if (is_new(moved)) sweep_off_top(series, moved, {});
+    if (is_new(moved)) sweep_off_top(known, moved, {});
   }
   Groups groups = make_maximal(known);
   return {std::move(groups), std::exchange(leads_, {})};
@@ -106,14 +109,16 @@ void LargeGroups::follow(const SlotSeries& series, const Clique& lead) {
   if (found.members.size() >= least_) keep({std::move(found), std::move(near->slots)});
 }
 
-/// Sweeps one clique after another off the top of the ranking along the mean series of a set.
+/// Sweeps a clique off the top of the ranking along the mean series of a set, and then one after
+/// another off those along the themes of what that leaves.
 /// The first sweep has a margin, since a second one might not end before the next close.
-void LargeGroups::sweep_off_top(const SlotSeries& series, const Clique& along,
-                                const Clique& favoured) {
+void LargeGroups::sweep_off_top(KnownSeries& known, const Clique& along, const Clique& favoured) {
+  const SlotSeries& series = known.whole();
   rounded_.round(series, along, Grain::kCoarse, crew_);
   std::vector<std::uint8_t> is_swept = is_taken_;
   Slots ranking = rank_by_share(rounded_, list_unmarked(series, is_swept));
-  for (std::size_t rank = found_.size(); rank < rules_.groups; ++rank) {
+  std::optional<Themes> themes;
+  for (std::size_t rank = found_.size(); rank < rules_.groups + kSpareSweeps; ++rank) {
     Swept swept = sweep_down(rounded_, ranking, rank == 0 ? WatchedPairs::kMargin : 0, crew_);
     NearClique near = swept.near_clique();
     // A smaller one will be searched in its ring.
@@ -125,7 +130,11 @@ void LargeGroups::sweep_off_top(const SlotSeries& series, const Clique& along,
       if (renewal_) renewal_->sweep.reset();
     }
     for (const Vertex v : found.members) is_swept[v] = 1;
-    std::erase_if(ranking, [&](Vertex v) { return is_swept[v] != 0; });
+    if (!themes) {
+      std::erase_if(ranking, [&](Vertex v) { return is_swept[v] != 0; });
+      themes.emplace(known, ranking);
+    }
+    ranking = themes->best_ranking(is_swept);
     keep({std::move(found), std::move(near.slots)});
   }
 }

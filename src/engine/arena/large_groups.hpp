@@ -61,7 +61,7 @@ class LargeGroups {
 
   void begin_renewal(const WindowPtr& window, const Clique& lead);
   void follow(const SlotSeries& series, const Clique& lead);
-  void sweep_off_top(const SlotSeries& series, const Clique& along, const Clique& favoured);
+  void sweep_off_top(KnownSeries& known, const Clique& along, const Clique& favoured);
   void keep(Found found);
   void add_joiners(const KnownSeries& series, Found& group) const;
   Groups make_maximal(const KnownSeries& series);

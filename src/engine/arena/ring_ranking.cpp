@@ -133,21 +133,20 @@ Groups RingRanking::rank(Task task) {
   begin();
   if (!series_.is_closed() || !was_prepared_) search_side_by_side();
   fill_ranks();
-  if (series_.is_closed()) {
+  // A step that called for a sweep has moved the whole market, so its largest moves tell nothing.
+  if (series_.is_closed() && task_.found.empty()) {
     try_moves(Shift::kRise);
     try_moves(Shift::kFall);
   }
   if (!series_.is_closed() || !was_prepared_) try_moves(Shift::kLeaving);
   was_prepared_ = !series_.is_closed() && !task_.stop.stop_requested();
-  if (series_.is_closed()) ++unsampled_;
+  if (series_.is_closed()) unsampled_ = task_.found.empty() ? unsampled_ + 1 : 0;
   if (task_.is_lost || ranked_.size() < task_.rules.groups ||
       (!series_.is_closed() && unsampled_ >= kSampleDue)) {
     if (const auto gains = try_sample(SIZE_MAX)) unsampled_ = *gains > 0 ? kSampleDue : 0;
   } else if (series_.is_closed() && unsampled_ > kSampleOverdue && try_sample(1) == 0) {
     unsampled_ = 0;
   }
-  // A sweep finds only some of what a new large group leaves.
-  if (!task_.found.empty()) unsampled_ = kSampleOverdue;
 
   Groups groups;
   for (const Entry* entry : ranked_) groups.push_back(entry->found);

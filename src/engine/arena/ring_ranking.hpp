@@ -124,7 +124,7 @@ class RingRanking {
   Crew& crew_;
   std::list<Entry> entries_;
   bool was_prepared_ = false;
-  /// Closes since a sample of the market showed nothing new.
+  /// Closes since a sweep, or since a sample of the market showed nothing new.
   std::size_t unsampled_ = 0;
 
   /// The rest is of the last call of rank().

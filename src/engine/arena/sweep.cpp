@@ -155,9 +155,13 @@ NearClique Swept::near_clique() const {
 }
 
 Slots rank_by_share(const RoundedSeries& rounded, std::span<const Vertex> slots) {
+  return rank_by(slots, [&](Vertex v) { return rounded.share(v); });
+}
+
+Slots rank_by(std::span<const Vertex> slots, absl::FunctionRef<float(Vertex)> share) {
   constexpr int kGrades = 8192;
   const auto grade = [&](Vertex v) {
-    return std::clamp(static_cast<int>((1 - rounded.share(v)) / 2 * kGrades), 0, kGrades - 1);
+    return std::clamp(static_cast<int>((1 - share(v)) / 2 * kGrades), 0, kGrades - 1);
   };
   std::vector<std::uint32_t> starts(kGrades + 1);
   for (const Vertex v : slots) ++starts[grade(v) + 1];

@@ -30,6 +30,8 @@ struct Swept {
   NearClique near_clique() const;
 };
 
+/// `slots` by their shares of some series, the greatest first.
+std::vector<Vertex> rank_by(std::span<const Vertex> slots, absl::FunctionRef<float(Vertex)> share);
 /// `slots` by their share of the common series, the greatest first.
 std::vector<Vertex> rank_by_share(const RoundedSeries& rounded, std::span<const Vertex> slots);
 

@@ -379,6 +379,55 @@ std::vector<std::uint32_t> KnownSeries::find_links(std::span<const Edge> pairs,
   return places;
 }
 
+/// The known places come first, as the units have them, and then the newest.
+KnownSeries::Direction KnownSeries::sum_of(std::span<const Vertex> slots) const {
+  const std::size_t stride = returns_.stride();
+  Direction sum(stride + 1);
+  for (const Vertex v : slots) {
+    const auto [cosine, sine] = angle_unless_faint(v);
+    kernel::add_multiple(units_.as<std::int16_t>() + v * stride,
+                         cosine / static_cast<float>(kLength), std::span(sum).first(stride));
+    sum.back() += sine;
+  }
+  return sum;
+}
+
+std::vector<std::vector<float>> KnownSeries::shares_of(std::span<const Direction> directions,
+                                                       std::span<const Vertex> rows) const {
+  constexpr std::size_t kTaskRows = 512;
+  const kernel::Shelf shelf{units_.as<std::int16_t>(), returns_.stride()};
+  std::vector<std::vector<kernel::Few>> packed(count_pieces(directions.size(), kFew),
+                                               std::vector<kernel::Few>(shelf.stride / 2));
+  std::vector<float> sines;
+  for (std::size_t d = 0; const Direction& x : directions) {
+    const float scale = 1 / std::sqrt(std::inner_product(x.begin(), x.end(), x.begin(), 1e-20F));
+    sines.push_back(x.back() * scale);
+    for (std::size_t t = 0; t < shelf.stride; t += 2) {
+      const std::array both{static_cast<std::int16_t>(x[t] * scale * kLength),
+                            static_cast<std::int16_t>(x[t + 1] * scale * kLength)};
+      packed[d / kFew][t / 2][d % kFew] = std::bit_cast<std::int32_t>(both);
+    }
+    ++d;
+  }
+  std::vector<std::vector<float>> shares(directions.size());
+  crew_.for_each(shares.size(), [&](std::size_t d) { shares[d].resize(rows.size()); });
+  crew_.for_each(count_pieces(rows.size(), kTaskRows), [&](std::size_t task) {
+    const std::span<const Vertex> some = piece(rows, task, kTaskRows);
+    std::vector<kernel::Angle> angles;
+    for (const Vertex v : some) angles.push_back(angle_unless_faint(v));
+    std::vector<Products<kFew>> products(some.size());
+    for (std::size_t d = 0; d < directions.size(); ++d) {
+      if (d % kFew == 0) kernel::store_products(packed[d / kFew], shelf, some, products.data());
+      float* const out = &shares[d][task * kTaskRows];
+      for (std::size_t i = 0; i < some.size(); ++i) {
+        out[i] = static_cast<float>(products[i][d % kFew]) * (1 / kUnit) * angles[i].cosine +
+                 sines[d] * angles[i].sine;
+      }
+    }
+  });
+  return shares;
+}
+
 const float* KnownSeries::returns_of(Vertex v) const {
   const auto replaced = is_unforeseen(v) ? replaced_.find(v) : replaced_.end();
   return replaced == replaced_.end() ? returns_.of(v)

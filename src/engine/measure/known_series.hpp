@@ -112,6 +112,14 @@ class KnownSeries {
   std::vector<std::uint32_t> find_links(std::span<const Edge> pairs,
                                         std::span<const std::int16_t> products) const;
 
+  /// A series that is no slot's, over the places of the window. Only these two know their order.
+  using Direction = std::vector<float>;
+  /// The sum of the slots' series, each of length 1. A faint slot counts as 0.
+  Direction sum_of(std::span<const Vertex> slots) const;
+  /// About the correlation of directions[d] and rows[i], at [d][i].
+  std::vector<std::vector<float>> shares_of(std::span<const Direction> directions,
+                                            std::span<const Vertex> rows) const;
+
   /// The window's returns by slot, for those who compare all of them. Only after the close.
   const SlotSeries& whole();
 
@@ -124,6 +132,9 @@ class KnownSeries {
   bool is_followed_by(const Window& window) const;
   bool replace_slots(const Window& before);
   void take_newest();
+  kernel::Angle angle_unless_faint(Vertex v) const {
+    return std::isnan(angle(v).sine) ? kernel::Angle{} : angle(v);
+  }
   void rule_out(Vertex v);
   float doubt() const;
   void grow(Vertex slots);

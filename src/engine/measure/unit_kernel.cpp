@@ -42,6 +42,16 @@ float round_residual(const float* series, const Removal& fit, std::size_t places
   return hn::GetLane(hn::SumOfLanes(floats, squares));
 }
 
+void add_multiple(const std::int16_t* series, float factor, std::span<float> sums) {
+  const hn::Rebind<float, decltype(kSums)> floats;
+  const hn::Rebind<std::int16_t, decltype(kSums)> halves;
+  for (std::size_t t = 0; t < sums.size(); t += kSumLanes) {
+    const auto x = hn::ConvertTo(floats, hn::PromoteTo(kSums, hn::LoadU(halves, series + t)));
+    hn::StoreU(hn::MulAdd(x, hn::Set(floats, factor), hn::LoadU(floats, &sums[t])), floats,
+               &sums[t]);
+  }
+}
+
 /// Adds to each lane of `sums` the two products of that lane's halves in `a` and in `b`.
 HWY_INLINE Sums add_products(Sums a, Sums b, Sums sums) {
 #if HWY_TARGET == HWY_AVX3_DL
@@ -230,6 +240,7 @@ HWY_AFTER_NAMESPACE();
 namespace comove::kernel {
 
 HWY_EXPORT(round_residual);
+HWY_EXPORT(add_multiple);
 HWY_EXPORT(store_few);
 HWY_EXPORT(store_tile);
 HWY_EXPORT(store_pairs);
@@ -241,6 +252,10 @@ HWY_EXPORT(over_in_tile);
 std::uint64_t find_angles(const Fits& fits, const Line<std::int32_t>& returns, float market,
                           float scale, Line<float>& cosines, Line<float>& sines) {
   return HWY_DYNAMIC_DISPATCH(angles_of_tile)(fits, returns, market, scale, cosines, sines);
+}
+
+void add_multiple(const std::int16_t* series, float factor, std::span<float> sums) {
+  HWY_DYNAMIC_DISPATCH(add_multiple)(series, factor, sums);
 }
 
 std::uint64_t find_over(const Line<float>& values, float sign, float bar) {

@@ -34,6 +34,9 @@ struct Removal {
 float round_residual(const float* series, const Removal& fit, std::size_t places,
                      std::int16_t* out);
 
+/// Adds series[t] * factor to sums[t]. Their number is a multiple of kPlacesAtOnce.
+void add_multiple(const std::int16_t* series, float factor, std::span<float> sums);
+
 inline constexpr std::size_t kFewRows = 16;
 struct alignas(64) Few : std::array<std::int32_t, kFewRows> {};
 

@@ -280,6 +280,37 @@ TEST(Chooser, KeepsItsQualityWithoutPreparingOnACrewOfAnySize) {
   EXPECT_GE(100 * late.members, 99 * prompt.members);
 }
 
+TEST(Chooser, FindsTheSectorsThatACrashLeavesInTheVersionAtWhichItEnters) {
+  constexpr Vertex kSlots = 4000;
+  constexpr Vertex kSectors = 10;
+  Market market(6, kSlots, settings_for({}, 300, 4000));
+  // No sector is a group before the crash, so nothing tells of them.
+  const auto draw = [&] {
+    Returns returns = market.draw();
+    const Returns sectors = market.draw();
+    for (Vertex v = 0; v < kSlots; ++v) returns[v] += sectors[v % kSectors] / 2;
+    return returns;
+  };
+  for (int i = 0; i < 300; ++i) market.step(draw());
+  Returns crash = draw();
+  for (Vertex v = 0; v < kSlots; ++v) crash[v] -= 12'000 + 9'000 * static_cast<int>(v) / 4000;
+  market.step(crash);
+
+  Crew crew{3};
+  const ArenaLimits limits{.steady_members = 0, .most_products = 0, .large = 800};
+  const Groups chosen = Chooser(1, crew, limits).choose(market.window(), {{{0, 1}}}, kWork).groups;
+  market.expect_sound(chosen);
+  EXPECT_EQ(Chooser(1, Crew::alone(), limits).choose(market.window(), {{{0, 1}}}, kWork).groups,
+            chosen);
+  Team team(2, crew);
+  team.search(market.graph(), GroupRules::of(market.window()->settings()), chosen, 100 * kWork);
+  const auto total = [](const Groups& groups) {
+    return std::ranges::distance(std::views::join(groups));
+  };
+  EXPECT_GE(chosen.front().size(), limits.large);
+  EXPECT_GE(100 * total(chosen), 98 * total(team.groups()));
+}
+
 TEST_F(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
   market.run(1);
   chooser.choose(market.window(), hints, kWork);
