@@ -162,6 +162,8 @@ class JudgedView {
   std::optional<Version> lost_;
   /// The result that it has prepared to follow, with the present leads.
   ResultPtr prepared_for_;
+  /// Whether a preparation has run to its end since the last choice.
+  bool is_prepared_ = false;
   /// A new step does not wait for the preparation to end.
   std::stop_source stop_preparing_;
   /// Calls advance() when the front has waited long enough.
