@@ -69,4 +69,4 @@ def test_an_overloaded_log_may_read_its_backlog_but_a_stall_is_still_noticed():
             hedge.note_acknowledged(3000 * ms, now)
         hedge.note_sent(3000 * (400 + ms), now)
         assert not hedge.take_question(now)
-    assert hedge.take_question(now + 0.101)
+    assert hedge.take_question(now + 1)

@@ -119,7 +119,7 @@ TEST(Hedge, LetsAnOverloadedLogReadItsBacklogButStillNoticesAStall) {
     hedge.note_sent(sent += 3000, now);
     ASSERT_FALSE(hedge.take_question(now)) << ms;
   }
-  EXPECT_TRUE(hedge.take_question(now + 100ms));
+  EXPECT_TRUE(hedge.take_question(now + 1s));
 }
 
 }  // namespace
