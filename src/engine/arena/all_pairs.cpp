@@ -118,12 +118,20 @@ void AllPairs::fill(const Bundles& edges, std::span<const Vertex> slots,
       }
     }
   };
-  graph_.rewrite(
-      [&](std::uint64_t* matrix) {
-        std::fill_n(matrix, graph_.size() * width, 0);
-        for (Vertex tile = 0; tile < edges.size(); ++tile) fill_tile(matrix, tile);
-      },
-      crew_);
+  // In the whole market's matrix each tile has its own words, and so many of them a cache line.
+  constexpr std::size_t kTaskTiles = 8;
+  Crew& crew = is_whole && slots.size() >= limits_.least_to_prospect ? crew_ : Crew::alone();
+  const auto fill_all = [&](std::uint64_t* matrix) {
+    crew.for_each(count_pieces(graph_.size(), kTaskRows), [&](std::size_t task) {
+      const std::size_t first = task * kTaskRows;
+      std::fill_n(matrix + first * width, std::min(kTaskRows, graph_.size() - first) * width, 0);
+    });
+    crew.for_each(count_pieces(edges.size(), kTaskTiles), [&](std::size_t task) {
+      const std::size_t end = std::min(edges.size(), (task + 1) * kTaskTiles);
+      for (Vertex tile = task * kTaskTiles; tile < end; ++tile) fill_tile(matrix, tile);
+    });
+  };
+  graph_.rewrite(fill_all, crew_);
 }
 
 /// One search for each rank, from the top down. `work` is for the first.

@@ -17,6 +17,9 @@ constexpr std::size_t kDeepest = 32;
 /// as one each among this many.
 constexpr std::size_t kEdgesForOneDive = 3'000'000;
 constexpr std::size_t kMostDives = 4;
+/// A dive takes longer the more neighbours its slots have, but those also lead to the same groups.
+/// So of the slots with more than this, fewer dive in proportion.
+constexpr std::size_t kMostDegree = 192;
 /// Only so many of a large seed's members have a say in who is near it.
 constexpr std::size_t kMostVoters = 256;
 
@@ -85,6 +88,8 @@ Groups dive_everywhere(const SparseGraph& graph, std::span<const std::uint8_t> i
     const Vertex end = std::min<std::size_t>(graph.size(), (task + 1) * kTaskSlots);
     for (Vertex v = task * kTaskSlots; v < end; ++v) {
       if (is_barred[v] != 0 || graph.neighbours(v).size() + 1 < least) continue;
+      const std::size_t degree = graph.neighbours(v).size();
+      if (degree > kMostDegree && random.below(degree) >= kMostDegree) continue;
       Clique best;
       for (std::size_t i = 0; i < dives && best.size() < kDeepest; ++i) {
         const std::size_t wanted = std::max(least, best.size() + 1);

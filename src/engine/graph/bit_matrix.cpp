@@ -72,6 +72,7 @@ void transpose(Strip& strip) { HWY_DYNAMIC_DISPATCH(transpose_strip)(strip); }
 
 Words allocate(std::size_t row_words) {
   constexpr std::size_t kHugePageBytes = 2 << 20;
+  constexpr std::size_t kLeastLazyBytes = 16 * kHugePageBytes;
   const std::size_t words = 64 * row_words * row_words;
   const bool huge = 8 * words >= kHugePageBytes;
   const std::size_t unit = huge ? kHugePageBytes : 8 * kTileWords;
@@ -79,7 +80,9 @@ Words allocate(std::size_t row_words) {
   Words matrix(static_cast<std::uint64_t*>(std::aligned_alloc(unit, bytes)));
   if (!matrix) throw std::bad_alloc();
   if (huge) ::madvise(matrix.get(), bytes, MADV_HUGEPAGE);
-  std::fill_n(matrix.get(), words, 0);
+  // Pages that were given back come again as zeros, and to the threads that first need them.
+  if (bytes < kLeastLazyBytes || ::madvise(matrix.get(), bytes, MADV_DONTNEED) != 0)
+    std::fill_n(matrix.get(), words, 0);
   return matrix;
 }
 
