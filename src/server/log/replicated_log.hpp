@@ -100,6 +100,8 @@ struct Config {
   Duration excuse_after = 1s;
   /// With this much on its way to each follower, a leader of five has two of them pass entries on.
   std::size_t queued_bytes = 256 << 10;
+  /// So it does while it takes this much, since sending then costs it a good part of a core.
+  std::size_t busy_bytes_per_s = 8 << 20;
   /// It does not for this long after some were lost on that way.
   Duration carriers_rest = 3s;
   /// Only while the log has no archive.

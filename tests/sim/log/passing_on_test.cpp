@@ -13,8 +13,10 @@ bool is_passed_on(std::size_t from, const wire::LogMessage& message) {
 
 class PassingOn : public testing::TestWithParam<std::uint64_t> {
  protected:
-  void start(std::size_t queued_bytes) {
-    cluster.emplace(GetParam(), 5, Config{.trial = 1h, .queued_bytes = queued_bytes});
+  void start(std::size_t queued_bytes, std::size_t busy_bytes_per_s = Config{}.busy_bytes_per_s) {
+    cluster.emplace(
+        GetParam(), 5,
+        Config{.trial = 1h, .queued_bytes = queued_bytes, .busy_bytes_per_s = busy_bytes_per_s});
     cluster->audit_share = 0.05;
     cluster->load_period = 2ms;
     leader = cluster->settle();
@@ -53,6 +55,16 @@ TEST_P(PassingOn, HalvesWhatTheLeaderSendsAndNothingIsRejected) {
   EXPECT_NEAR(copies(), 2, 0.1);
   EXPECT_EQ(rejections, 0);
   EXPECT_TRUE(cluster->converges(100ms));
+}
+
+TEST_P(PassingOn, GoesOnWithoutAQueueWhileMuchIsTaken) {
+  start(1 << 30, 20'000);
+  cluster->world().run_for(1s);
+  EXPECT_NEAR(copies(), 2, 0.1);
+  cluster->load_period = 20ms;
+  cluster->world().run_for(2500ms);
+  EXPECT_NEAR(copies(), 4, 0.2);
+  EXPECT_EQ(rejections, 0);
 }
 
 TEST_P(PassingOn, ComesAndGoesWithTheQueueAndNothingIsRejected) {

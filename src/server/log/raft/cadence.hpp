@@ -41,6 +41,9 @@ class Cadence {
   /// Whether no majority has answered for as long as the followers would wait for the leader.
   bool is_deaf() const;
 
+  /// The bytes that it took in the last whole second, while it has entries.
+  std::size_t bytes_per_s() const { return untried_bytes_; }
+
   /// What to tell the followers. Zero stands for the whole election timeout.
   Duration patience() const;
 

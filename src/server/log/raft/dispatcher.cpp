@@ -12,7 +12,7 @@ constexpr std::size_t kCarriers = 2;
 
 }  // namespace
 
-void Dispatcher::pump(std::map<std::size_t, Shipper>& shippers) {
+void Dispatcher::pump(std::map<std::size_t, Shipper>& shippers, std::size_t bytes_per_s) {
   std::vector<Shipper*> level;
   for (auto& [peer, shipper] : shippers) {
     if (shipper.take_loss_by_carrier()) rests_until_ = env_.now() + config_.carriers_rest;
@@ -22,7 +22,9 @@ void Dispatcher::pump(std::map<std::size_t, Shipper>& shippers) {
   std::ranges::sort(level, {}, [](const Shipper* it) {
     return std::pair{it->in_flight_bytes(), it->peer()};
   });
-  if (level[0]->in_flight_bytes() < config_.queued_bytes) return;
+  const std::size_t busy =
+      getenv("BUSY") ? atol(getenv("BUSY")) : config_.busy_bytes_per_s;  // TRIAL
+  if (bytes_per_s < busy && level[0]->in_flight_bytes() < config_.queued_bytes) return;
   // The quicker carrier takes the quicker passenger, which may be needed for a majority.
   for (std::size_t carrier = 0; carrier + kCarriers < level.size(); ++carrier) {
     Shipper& passenger = *level.at(carrier + kCarriers);
