@@ -68,7 +68,7 @@ class SealBench : public testing::Test {
   }
 
   void store(const wire::QuotesRecord& record, std::span<const Quote> quotes = {}) {
-    ledger.apply(record, quotes);
+    ledger.apply(record, std::vector(quotes.begin(), quotes.end()));
     poll();
   }
 

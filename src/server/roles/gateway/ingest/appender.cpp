@@ -11,7 +11,7 @@ namespace comove {
 struct Appender::Job {
   /// These belong to a lane until `ready`.
   wire::Record record;
-  std::vector<Quote> quotes;
+  QuoteBatch quotes;
   QuotePacker::Task packing;
   std::function<void(wire::Record&)> complete;
   std::string payload;
@@ -22,9 +22,9 @@ struct Appender::Job {
 
   void encode() {
     if (!quotes.empty()) {
-      record.mutable_quotes()->set_packed(packing.pack(quotes));
+      record.mutable_quotes()->set_packed(packing.pack(quotes.quotes()));
       // Quotes may be stored long before their seal, so retention must know how far they reach.
-      const UnixNanos newest = std::ranges::max(quotes, {}, &Quote::time).time;
+      const UnixNanos newest = quotes.times().newest;
       mark = {.key = count(Version{std::chrono::floor<std::chrono::seconds>(newest)})};
     }
     // A site's part counts for its version, however old its prices are, and even with none.
@@ -36,8 +36,7 @@ struct Appender::Job {
   }
 };
 
-void Appender::append(wire::Record record, std::optional<log::Mark> mark,
-                      std::vector<Quote> quotes) {
+void Appender::append(wire::Record record, std::optional<log::Mark> mark, QuoteBatch quotes) {
   const std::size_t bytes = record.ByteSizeLong() + quotes.size() * sizeof(Quote);
   record.set_format(format_);
   const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
@@ -87,7 +86,7 @@ void Appender::drain() {
   }
 }
 
-std::optional<std::vector<Quote>> Appender::release_quotes(log::Index index) {
+std::optional<QuoteBatch> Appender::release_quotes(log::Index index) {
   auto kept = unapplied_.extract(index);
   if (!kept) return std::nullopt;
   unapplied_quotes_ -= kept.mapped().size();

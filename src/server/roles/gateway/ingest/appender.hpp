@@ -9,13 +9,12 @@
 #include <optional>
 #include <string>
 #include <utility>
-#include <vector>
 
-#include "base/quote.hpp"
 #include "comove/record.pb.h"
 #include "log/replicated_log.hpp"
 #include "roles/gateway/ingest/quote_lanes.hpp"
 #include "roles/gateway/ingest/quote_packer.hpp"
+#include "roles/gateway/state/quote_batch.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -38,7 +37,7 @@ class Appender {
 
   /// `quotes` go into a record of quotes. If the log does not take the record, this leadership is
   /// ending, and it takes no later one either.
-  void append(wire::Record record, std::optional<log::Mark> mark, std::vector<Quote> quotes = {});
+  void append(wire::Record record, std::optional<log::Mark> mark, QuoteBatch quotes = {});
 
   /// The same for a record of about `bytes` that `complete` has yet to fill in, on another thread.
   void append_later(wire::Record record, log::Mark mark, std::size_t bytes,
@@ -48,7 +47,7 @@ class Appender {
   std::size_t pending_bytes() const { return waiting_bytes_ + log_.pending_bytes(); }
 
   /// The quotes of the record at `index`, if they were kept unpacked.
-  std::optional<std::vector<Quote>> release_quotes(log::Index index);
+  std::optional<QuoteBatch> release_quotes(log::Index index);
 
  private:
   struct Job;
@@ -62,7 +61,7 @@ class Appender {
   std::deque<std::shared_ptr<Job>> waiting_;
   std::size_t waiting_bytes_ = 0;
   bool was_refused_ = false;
-  std::map<log::Index, std::vector<Quote>> unapplied_;
+  std::map<log::Index, QuoteBatch> unapplied_;
   std::size_t unapplied_quotes_ = 0;
   QuotePacker packer_;
   QuoteLanes lanes_;

@@ -1,6 +1,7 @@
 #include "roles/gateway/sites/site_table.hpp"
 
 #include <algorithm>
+#include <span>
 
 #include "cluster/site.hpp"
 #include "market/prices.hpp"
@@ -45,26 +46,34 @@ void SiteTable::save(wire::SiteBookState& state) const {
   }
 }
 
-void SiteTable::take(const std::string& line, std::span<const Quote> quotes, Version sealed,
+void SiteTable::take(const std::string& line, const QuoteBatch& batch, Version sealed,
                      const wire::Settings& settings) {
-  if (settings.site().empty()) return;
+  if (settings.site().empty() || batch.empty()) return;
   const std::chrono::seconds step = wire::step_of(settings);
+  const auto count_for_one_version = [&](std::size_t quotes, UnixNanos oldest) {
+    const Version version = first_version(oldest, sealed, step);
+    const Counts& lines = counts_[version];
+    const bool fits = lines.size() < kMaxCountedLines || lines.contains(line);
+    const std::string name = fits ? line : line_of_site(settings.site());
+    add(version, name, quotes);
+    if (oldest >= sealed) return;
+    Version& late_from = late_from_.try_emplace(name, sealed).first->second;
+    late_from = std::min(late_from, first_version(oldest, {}, step));
+  };
+  const BatchTimes& times = batch.times();
+  if (times.newest < first_version(times.oldest, sealed, step)) {
+    return count_for_one_version(batch.size(), times.oldest);
+  }
   // Neighbouring quotes nearly always count for the same version.
+  const std::span<const Quote> quotes = batch.quotes();
   for (auto first = quotes.begin(); first != quotes.end();) {
     const Version version = first_version(first->time, sealed, step);
     const UnixNanos from = version - step <= sealed ? UnixNanos::min() : UnixNanos{version - step};
     const auto end = std::find_if(first + 1, quotes.end(), [&](const Quote& quote) {
       return quote.time < from || quote.time >= UnixNanos{version};
     });
-    const Counts& lines = counts_[version];
-    const bool fits = lines.size() < kMaxCountedLines || lines.contains(line);
-    const std::string name = fits ? line : line_of_site(settings.site());
-    add(version, name, end - first);
-    if (const UnixNanos oldest = std::ranges::min_element(first, end, {}, &Quote::time)->time;
-        oldest < sealed) {
-      Version& late_from = late_from_.try_emplace(name, sealed).first->second;
-      late_from = std::min(late_from, first_version(oldest, {}, step));
-    }
+    count_for_one_version(end - first,
+                          std::ranges::min_element(first, end, {}, &Quote::time)->time);
     first = end;
   }
 }

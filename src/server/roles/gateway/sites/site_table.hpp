@@ -3,12 +3,11 @@
 #include <cstddef>
 #include <cstdint>
 #include <map>
-#include <span>
 #include <string>
 
-#include "base/quote.hpp"
 #include "comove/record.pb.h"
 #include "comove/site.pb.h"
+#include "roles/gateway/state/quote_batch.hpp"
 
 namespace comove {
 
@@ -28,7 +27,7 @@ class SiteTable {
 
   /// Notes a batch that was stored when `sealed` was the newest sealed version. Does nothing unless
   /// the settings are a site's.
-  void take(const std::string& line, std::span<const Quote> quotes, Version sealed,
+  void take(const std::string& line, const QuoteBatch& batch, Version sealed,
             const wire::Settings& settings);
   void take(const wire::SitePart& part);
 

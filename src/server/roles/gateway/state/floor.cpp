@@ -34,7 +34,7 @@ void set_floors(wire::LineState& line, const wire::RunRecord& record) {
 }
 
 void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
-                 std::span<const Quote> quotes) {
+                 const QuoteBatch& quotes) {
   // Earlier formats left none in their checkpoints, so their records must leave none either.
   if (!line.has_floor()) return;
   wire::Floor& floor = *line.mutable_floor();
@@ -43,9 +43,8 @@ void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
     floor.set_is_left_open(!record.ends());
   }
   if (!quotes.empty()) {
-    const std::int64_t newest = record.heartbeat_ns() == 0
-                                    ? record.reached_ns()
-                                    : count(std::ranges::max(quotes, {}, &Quote::time).time);
+    const std::int64_t newest =
+        record.heartbeat_ns() == 0 ? record.reached_ns() : count(quotes.times().newest);
     floor.set_time_ns(std::max(floor.time_ns(), newest));
     // Quotes with places lie under the cursor, even if another twin has stored that.
     if (!record.has_places()) floor.set_since_cursor(wire::Floor::QUOTES);

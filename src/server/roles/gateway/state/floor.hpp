@@ -2,10 +2,8 @@
 // them. Unlike the line's own time it follows every stored quote, and no heartbeat.
 #pragma once
 
-#include <span>
-
-#include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "roles/gateway/state/quote_batch.hpp"
 
 namespace comove {
 
@@ -19,8 +17,7 @@ wire::PriceKind new_price_kind(const wire::LineState& line, const wire::Batch& b
 void set_floors(wire::LineState& line, const wire::RunRecord& record);
 
 /// Notes one stored batch.
-void raise_floor(wire::LineState& line, const wire::QuotesRecord& record,
-                 std::span<const Quote> quotes);
+void raise_floor(wire::LineState& line, const wire::QuotesRecord& record, const QuoteBatch& quotes);
 
 /// It is estimated if no run of the line has begun since format 5.
 wire::Floor floor_in(const wire::LineState& line);

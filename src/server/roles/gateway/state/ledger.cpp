@@ -7,7 +7,6 @@
 #include <iterator>
 
 #include "base/error.hpp"
-#include "market/quote_codec.hpp"
 #include "roles/gateway/state/budget.hpp"
 #include "wire/settings.hpp"
 
@@ -80,7 +79,7 @@ bool Ledger::fits_checkpoint() const {
          budget::kBacklogBytes + budget::kCursorsBytes + budget::kCatalogBytes;
 }
 
-void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked) {
+void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacked) {
   invariant(is_started() || record.has_settings(), "the log starts with its settings");
   require_record_format("record", record.format());
   format_ = std::max(format_, record.format());
@@ -95,8 +94,8 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
     case wire::Record::kRun:
       return start_run(record.run());
     case wire::Record::kQuotes:
-      if (!unpacked) unpack_quotes(record.quotes().packed(), kMaxSymbols, unpacked.emplace());
-      return take_quotes(record.quotes(), std::move(*unpacked));
+      return take_quotes(record.quotes(),
+                         unpacked ? *unpacked : QuoteBatch::unpack(record.quotes().packed()));
     case wire::Record::kSeal:
       keeper_.queue(PriceKeeper::kQuotesWorthWaking + record.seal().returns_size(),
                     [record = record](LogStepper& stepper) { stepper.apply(record); });
@@ -135,8 +134,8 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
   }
 }
 
-void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
-  keeper_.stepper().apply(record, quotes);
+void Ledger::apply(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
+  keeper_.stepper().apply(record, quotes.quotes());
   note_quotes(record, quotes);
 }
 
@@ -149,15 +148,13 @@ void Ledger::start_run(const wire::RunRecord& record) {
   ++run_serial_;
 }
 
-void Ledger::take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes) {
+void Ledger::take_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
   note_quotes(record, quotes);
-  const std::size_t size = quotes.size();
-  keeper_.queue(size, [record = record, quotes = std::move(quotes)](LogStepper& stepper) {
-    stepper.apply(record, quotes);
-  });
+  keeper_.queue(quotes.size(),
+                [record, quotes](LogStepper& stepper) { stepper.apply(record, quotes.quotes()); });
 }
 
-void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
+void Ledger::note_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
   site_.take(record.line(), quotes, sealed_, settings());
   lines_.take(record, quotes, sealed_, settings());
   twins_.take(record, quotes, lines_);

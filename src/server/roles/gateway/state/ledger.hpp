@@ -52,10 +52,10 @@ class Ledger {
   void use_lane(Env& env) { keeper_.use_lane(env); }
 
   /// Throws Error for a record in a newer format. `unpacked` are its quotes, if they are at hand.
-  void apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked = {});
+  void apply(const wire::Record& record, std::optional<QuoteBatch> unpacked = {});
 
   /// For the leader, which has the quotes unpacked already.
-  void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
+  void apply(const wire::QuotesRecord& record, const QuoteBatch& quotes);
 
   /// For the leader: seals a version, and returns the step for its record.
   wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at,
@@ -109,8 +109,8 @@ class Ledger {
  private:
   void start_run(const wire::RunRecord& record);
   void name_holes(wire::Step& step) const;
-  void take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes);
-  void note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes);
+  void take_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes);
+  void note_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes);
   void note_seal(wire::Step step, std::uint32_t format);
   void note_gaps(const wire::Step& step);
   void note_misses(wire::Step& step);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <span>
 
 #include "roles/gateway/state/line_limits.hpp"
 
@@ -21,25 +22,45 @@ class Walk {
     if (timing.lag_ns() != 0 || timing.batches() != 0) expect_lag(Duration{timing.lag_ns()});
   }
 
-  Span through(std::span<const Quote> quotes) {
-    auto next = quotes.begin();
-    while (next != quotes.end()) {
-      judge((next++)->time);
-      if (is_tentative() || is_leaping()) continue;
-      // Nearly all quotes go this way. The copies stay in registers.
-      Span span = span_;
-      UnixNanos horizon = horizon_;
-      for (; next != quotes.end() && next->time <= horizon; ++next) {
-        believe(next->time, span, horizon);
+  Span through(const QuoteBatch& batch) {
+    if (!batch.empty()) {
+      const BatchTimes& times = batch.times();
+      judge(times.first);
+      if (believes_all(times)) {
+        believe(times.oldest, span_, horizon_);
+        believe(times.newest, span_, horizon_);
+      } else {
+        one_by_one(batch.quotes().subspan(1));
       }
-      span_ = span;
-      horizon_ = horizon;
     }
     timing_.set_newest_ns(count(span_.newest));
     return span_;
   }
 
  private:
+  /// Once the first quote is believed, each quote takes the horizon a stride beyond itself.
+  bool believes_all(const BatchTimes& times) const {
+    return is_settled() && times.oldest >= span_.before - kMaxLag &&
+           times.first + stride_ <= horizon_ && times.longest_jump <= stride_;
+  }
+
+  void one_by_one(std::span<const Quote> quotes) {
+    for (auto next = quotes.begin(); next != quotes.end();) {
+      if (is_settled()) {
+        // Nearly all quotes go this way. The copies stay in registers.
+        Span span = span_;
+        UnixNanos horizon = horizon_;
+        for (; next != quotes.end() && next->time <= horizon; ++next) {
+          believe(next->time, span, horizon);
+        }
+        span_ = span;
+        horizon_ = horizon;
+      }
+      if (next != quotes.end()) judge((next++)->time);
+    }
+  }
+
+  bool is_settled() const { return !is_tentative() && !is_leaping(); }
   bool is_tentative() const { return timing_.witnesses() < kWitnessesToSettle; }
   bool is_leaping() const { return timing_.leap_ns() != 0; }
 
@@ -114,8 +135,8 @@ class Walk {
 
 }  // namespace
 
-Span advance(wire::LineTiming& timing, std::span<const Quote> quotes, const Scrutiny& scrutiny) {
-  return Walk{timing, scrutiny}.through(quotes);
+Span advance(wire::LineTiming& timing, const QuoteBatch& batch, const Scrutiny& scrutiny) {
+  return Walk{timing, scrutiny}.through(batch);
 }
 
 void settle(wire::LineTiming& timing) { timing.set_witnesses(kWitnessesToSettle); }

@@ -1,10 +1,8 @@
 // Which of a line's quotes move its time. The line's time is that of its newest believed quote.
 #pragma once
 
-#include <span>
-
-#include "base/quote.hpp"
 #include "comove/record.pb.h"
+#include "roles/gateway/state/quote_batch.hpp"
 
 namespace comove {
 
@@ -38,7 +36,7 @@ struct Span {
 ///              confirm the leap, and the first that goes on from the old time refutes it.
 ///
 /// A quote that is not believed is stored all the same, and counts for its own window.
-Span advance(wire::LineTiming& timing, std::span<const Quote> quotes, const Scrutiny& scrutiny);
+Span advance(wire::LineTiming& timing, const QuoteBatch& batch, const Scrutiny& scrutiny);
 
 /// The run has vouched for a time, which is worth any number of quotes.
 void settle(wire::LineTiming& timing);

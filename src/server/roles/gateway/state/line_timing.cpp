@@ -173,7 +173,7 @@ void learn_pace(wire::LineTiming& timing, UnixNanos newest) {
 }
 
 void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
-                     std::span<const Quote> quotes) {
+                     const QuoteBatch& quotes) {
   wire::LineTiming& timing = *line.mutable_timing();
   const UnixNanos arrived = to_time(record.arrived_ns());
   const Duration delay_before = line.moves() == 0 ? 0s : longest_delay(line);
@@ -200,7 +200,7 @@ void learn_from_move(wire::LineState& line, const wire::QuotesRecord& record,
   // A short history may reach the present within its first batch.
   // Twins that come back keep their run, and may bring a backlog as a new run does.
   const bool has_history = (line.history() || record.twin().starts()) && !quotes.empty();
-  const UnixNanos from = has_history ? quotes.front().time : to_time(record.reached_ns());
+  const UnixNanos from = has_history ? quotes.times().first : to_time(record.reached_ns());
   const bool starts = line.moves() == 0 || record.twin().starts();
   if (starts && arrived - from > kMaxLag) timing.set_backlog_ns(record.arrived_ns());
   if (!span.is_empty()) learn_clearance(line, delay_before, arrived, span.oldest);
@@ -239,7 +239,7 @@ UnixNanos next_quote_due(const wire::LineTiming& timing, Duration gap) {
 
 }  // namespace
 
-void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<const Quote> quotes) {
+void learn(wire::LineState& line, const wire::QuotesRecord& record, const QuoteBatch& quotes) {
   wire::LineTiming& timing = *line.mutable_timing();
   if (record.arrived_ns() == 0) {
     // Records of format 1 do not say when they arrived.

@@ -4,16 +4,15 @@
 
 #include <algorithm>
 #include <optional>
-#include <span>
 
-#include "base/quote.hpp"
 #include "comove/record.pb.h"
 #include "roles/gateway/state/line_limits.hpp"
+#include "roles/gateway/state/quote_batch.hpp"
 
 namespace comove {
 
 /// Learns from one stored batch.
-void learn(wire::LineState& line, const wire::QuotesRecord& record, std::span<const Quote> quotes);
+void learn(wire::LineState& line, const wire::QuotesRecord& record, const QuoteBatch& quotes);
 
 /// What a new run of a line inherits: its time, and the habits of a run that was live.
 wire::LineTiming legacy_of(const wire::LineState& line);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <span>
 
 #include "market/number_ranges.hpp"
 #include "market/price_table.hpp"
@@ -50,25 +51,20 @@ void join_closest(google::protobuf::RepeatedPtrField<wire::RefusedQuotes>& range
 }
 
 /// Fills are not the line's disorder. Windows wait for them only while a gap is unchecked.
-std::span<const Quote> without_stragglers(const wire::LineState& line,
-                                          std::span<const Quote> fills) {
+QuoteBatch without_stragglers(const wire::LineState& line, std::span<const Quote> fills) {
   const UnixNanos oldest = to_time(line.timing().newest_ns());
-  return {std::ranges::find_if(fills, [&](const Quote& quote) { return quote.time >= oldest; }),
-          fills.end()};
+  const auto is_timely = [&](const Quote& quote) { return quote.time >= oldest; };
+  return std::vector(std::ranges::find_if(fills, is_timely), fills.end());
 }
 
 /// The quotes are in the order of their numbers.
-std::span<const Quote> without_fills(const wire::TwinNumbers& twin, std::uint64_t through,
-                                     std::span<const Quote> quotes) {
+QuoteBatch without_fills(const wire::TwinNumbers& twin, std::uint64_t through,
+                         std::span<const Quote> quotes) {
   std::size_t fresh = 0;
   for (const auto [first, last] : from_wire(twin.stored(), twin.first())) {
     if (last > through) fresh += last - std::max(first - 1, through);
   }
-  return quotes.last(std::min(fresh, quotes.size()));
-}
-
-std::ptrdiff_t count_before(std::span<const Quote> quotes, Version version) {
-  return std::ranges::count_if(quotes, [&](const Quote& quote) { return quote.time < version; });
+  return std::vector(quotes.end() - std::min(fresh, quotes.size()), quotes.end());
 }
 
 wire::LineReport report_of(const wire::LineState& line, UnixNanos clock, Version sealed,
@@ -137,7 +133,7 @@ void Lines::await_declared(const wire::Settings& settings) {
   }
 }
 
-void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
+void Lines::take(const wire::QuotesRecord& record, const QuoteBatch& quotes, Version sealed,
                  const wire::Settings& settings) {
   // A leader of release 0.4.0 could keep a line that its replicas had displaced.
   if (!lines_.contains(record.line())) {
@@ -146,7 +142,7 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   }
   wire::LineState& line = lines_.at(record.line());
   const bool fills = record.has_twin() && record.twin().first() <= line.through();
-  const auto fresh = fills ? without_fills(record.twin(), line.through(), quotes) : quotes;
+  const auto fresh = fills ? without_fills(record.twin(), line.through(), quotes.quotes()) : quotes;
   if (const wire::TwinNumbers& twin = record.twin(); twin.starts()) {
     if (!twin.every_version()) keep_asked(line, settings);
     line.set_history(twin.history());
@@ -165,21 +161,18 @@ void Lines::take(const wire::QuotesRecord& record, std::span<const Quote> quotes
   if (!record.cursor().empty()) line.set_cursor(record.cursor());
   settle_owed(line, record);
   raise_floor(line, record, quotes);
-  learn(line, record, fills ? without_stragglers(line, quotes) : quotes);
+  learn(line, record, fills ? without_stragglers(line, quotes.quotes()) : quotes);
   if (record.reached_ns() != 0) live_ = lag_of(line) <= kMaxLag;
 
-  const auto late = count_before(quotes, sealed);
+  const auto late = quotes.count_before(sealed);
   const Version by_any = std::max(sealed, to_version(record.sealed_by_main()));
   line.set_too_late(line.too_late() +
-                    (by_any > sealed || fills ? count_before(fresh, by_any) : late));
+                    (by_any > sealed || fills ? fresh.count_before(by_any) : late));
   line.set_late_quotes(line.late_quotes() + late);
   line.set_unreported_late_quotes(line.unreported_late_quotes() + late);
   // The last usable quote stands for the newest, so that one test usually serves a whole batch.
-  const auto usable = std::find_if(quotes.rbegin(), quotes.rend(), [&](const Quote& quote) {
-    return is_usable(quote, settings.max_spread_e4());
-  });
-  if (usable != quotes.rend()) {
-    const UnixNanos quoted = std::min(usable->time, reached_time(line));
+  if (const std::optional<UnixNanos> usable = quotes.last_usable(settings.max_spread_e4())) {
+    const UnixNanos quoted = std::min(*usable, reached_time(line));
     line.set_quoted_ns(std::max(line.quoted_ns(), count(quoted)));
   }
 

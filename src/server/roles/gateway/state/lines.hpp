@@ -4,14 +4,13 @@
 #include <cstdint>
 #include <deque>
 #include <map>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
-#include "base/quote.hpp"
 #include "comove/record.pb.h"
 #include "roles/gateway/state/cursor_shelf.hpp"
+#include "roles/gateway/state/quote_batch.hpp"
 
 namespace comove {
 
@@ -35,7 +34,7 @@ class Lines {
   void declare(const wire::Settings& settings);
   void start_run(const wire::RunRecord& record, const wire::Settings& settings);
   /// Notes a batch that was stored when `sealed` was the newest sealed version.
-  void take(const wire::QuotesRecord& record, std::span<const Quote> quotes, Version sealed,
+  void take(const wire::QuotesRecord& record, const QuoteBatch& quotes, Version sealed,
             const wire::Settings& settings);
   /// Notes which lines a step went without, and writes the report of each line into it.
   void seal(wire::Step& step);

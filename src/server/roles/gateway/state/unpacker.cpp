@@ -15,7 +15,7 @@ struct Unpacker::Job {
 
   void unpack() try {
     if (state != State::kWaiting) return;
-    unpack_quotes(record.quotes().packed(), kMaxSymbols, quotes);
+    quotes = QuoteBatch::unpack(record.quotes().packed());
     State expected = State::kWaiting;
     state.compare_exchange_strong(expected, State::kReady);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the loop meets the same error.
@@ -25,7 +25,7 @@ struct Unpacker::Job {
   std::shared_ptr<const std::string> payload;
   wire::Record record;
   std::size_t most_quotes = 0;
-  std::vector<Quote> quotes;
+  QuoteBatch quotes;
   std::atomic<State> state = State::kWaiting;
 };
 
@@ -42,8 +42,8 @@ bool Unpacker::preview(log::Index index, std::shared_ptr<const std::string> payl
   return true;
 }
 
-std::optional<std::vector<Quote>> Unpacker::take(log::Index index, std::string_view payload) {
-  std::optional<std::vector<Quote>> quotes;
+std::optional<QuoteBatch> Unpacker::take(log::Index index, std::string_view payload) {
+  std::optional<QuoteBatch> quotes;
   while (!jobs_.empty() && jobs_.begin()->first <= index) {
     const std::shared_ptr<Job> job = std::move(jobs_.extract(jobs_.begin()).mapped());
     quotes_ -= job->most_quotes;

@@ -6,11 +6,10 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
-#include "base/quote.hpp"
 #include "log/replicated_log.hpp"
 #include "roles/gateway/ingest/quote_lanes.hpp"
+#include "roles/gateway/state/quote_batch.hpp"
 
 namespace comove {
 
@@ -28,7 +27,7 @@ class Unpacker {
   bool preview(log::Index index, std::shared_ptr<const std::string> payload);
 
   /// The quotes of the entry that is being applied, if they are ready. Call it for every entry.
-  std::optional<std::vector<Quote>> take(log::Index index, std::string_view payload);
+  std::optional<QuoteBatch> take(log::Index index, std::string_view payload);
 
  private:
   struct Job;

@@ -209,7 +209,7 @@ void TwinTable::start_run(const wire::RunRecord& record, const Lines& lines) {
   keep_within_bytes(lines);
 }
 
-void TwinTable::take(const wire::QuotesRecord& record, std::span<const Quote> quotes,
+void TwinTable::take(const wire::QuotesRecord& record, const QuoteBatch& batch,
                      const Lines& lines) {
   for (int i = 0; i < record.new_symbols_size(); ++i) {
     // Format 1 gives no places, and only adds to the table.
@@ -218,8 +218,8 @@ void TwinTable::take(const wire::QuotesRecord& record, std::span<const Quote> qu
     symbol_hashes_[place] = twin_run(record.new_symbols(i));
   }
   if (!record.has_twin()) return;
-  std::vector<std::uint32_t> hashes(quotes.size());
-  std::ranges::transform(quotes, hashes.begin(), [&](const Quote& quote) {
+  std::vector<std::uint32_t> hashes(batch.size());
+  std::ranges::transform(batch.quotes(), hashes.begin(), [&](const Quote& quote) {
     const std::size_t place = index(quote.symbol);
     return hash_of(quote, place < symbol_hashes_.size() ? symbol_hashes_[place] : 0);
   });

@@ -112,7 +112,7 @@ class TwinTable {
 
   /// These two follow the same calls of `lines`.
   void start_run(const wire::RunRecord& record, const Lines& lines);
-  void take(const wire::QuotesRecord& record, std::span<const Quote> quotes, const Lines& lines);
+  void take(const wire::QuotesRecord& record, const QuoteBatch& batch, const Lines& lines);
 
   const TwinRun* find(const std::string& line, std::uint64_t run) const;
 
