@@ -117,7 +117,11 @@ std::vector<wire::Split> PriceTable::splits_due(Version version) const {
 }
 
 std::size_t PriceTable::open_bytes() const {
-  return open_.size() * 20 + open_.windows() * 24 + twin_ranks_.size() * 28;
+  constexpr std::size_t kPrice = 20;
+  constexpr std::size_t kWindow = 24;
+  constexpr std::size_t kRank = 28;
+  static_assert(kPrice + kWindow + kRank == kMostOpenBytesPerQuote);
+  return open_.size() * kPrice + open_.windows() * kWindow + twin_ranks_.size() * kRank;
 }
 
 std::vector<SymbolId> PriceTable::holders() const {

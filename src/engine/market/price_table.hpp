@@ -38,6 +38,8 @@ class PriceTable {
   static constexpr std::size_t kMaxGapBytes = 4 << 20;
   /// As much as all listed symbols may take, since a whole market can close at once.
   static constexpr std::size_t kMaxQuietTurnBytes = Listings::kMaxListedBytes;
+  /// What a quote can add to open_bytes(): a price, a window and a twin's number.
+  static constexpr std::size_t kMostOpenBytesPerQuote = 72;
 
   explicit PriceTable(wire::Settings settings);
   explicit PriceTable(const wire::BookState& state);

@@ -64,7 +64,7 @@ std::uint32_t Intake::slot_limit() {
 
 void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
                   std::vector<Quote>& quotes, wire::QuotesRecord& record) {
-  symbols.logged_as.refresh(symbols.names, ledger_.book().symbols());
+  symbols.logged_as.refresh(symbols.names, ledger_.symbols());
   const std::uint32_t max_spread_e4 = ledger_.settings().max_spread_e4();
   const bool exactly =
       record.has_places() ||
@@ -112,7 +112,7 @@ void Intake::join_surplus_refusals(wire::QuotesRecord& record) {
 
 /// Finds the symbol in the log's table, or adds it. Returns false if there is no room.
 bool Intake::define(Symbols& symbols, SymbolId own, bool usable, wire::QuotesRecord& record) {
-  const SymbolTable& table = ledger_.book().symbols();
+  const SymbolTable& table = ledger_.symbols();
   const std::string& name = symbols.names[index(own)];
   std::optional<SymbolId> number = table.find(name);
   if (!number) {

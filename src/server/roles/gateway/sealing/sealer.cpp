@@ -29,11 +29,10 @@ Duration max_wait(const wire::Settings& settings) {
 /// The version to seal next, of those up to `frontier`. Nothing precedes the first quote. Empty
 /// windows are left to a later version's range, unless they closed shortly before `present`.
 std::optional<Version> next_version(const Ledger& ledger, Version frontier, UnixNanos present) {
-  const PriceTable& book = ledger.book();
-  if (frontier <= book.sealed()) return std::nullopt;
-  Version version = book.first_open().value_or(Version::max());
-  if (book.sealed() != Version{}) {
-    version = std::min(version, first_version(present - Sealer::kLiveEmptyAge, book.sealed(),
+  if (frontier <= ledger.sealed()) return std::nullopt;
+  Version version = ledger.first_open().value_or(Version::max());
+  if (ledger.sealed() != Version{}) {
+    version = std::min(version, first_version(present - Sealer::kLiveEmptyAge, ledger.sealed(),
                                               wire::step_of(ledger.settings())));
   }
   return version <= frontier ? std::optional{version} : std::nullopt;
@@ -59,8 +58,8 @@ bool has_sent_nothing(const wire::LineState& line) {
 /// far on quotes that are not believed, and then it cannot wait for their line.
 bool is_overfull(const Ledger& ledger) {
   return Sealer::is_bursting(ledger) ||
-         ledger.book().open_prices() >
-             2 * Sealer::kMaxOpenPrices + ledger.lines().size() * kMaxBatchQuotes;
+         ledger.has_open_prices_over(2 * Sealer::kMaxOpenPrices +
+                                     ledger.lines().size() * kMaxBatchQuotes);
 }
 
 UnixNanos newest_arrival(const Ledger& ledger) {
@@ -80,18 +79,17 @@ bool have_all_spoken(const Ledger& ledger, const std::map<std::string, LineWatch
 }  // namespace
 
 bool Sealer::is_full(const Ledger& ledger) {
-  const PriceTable& book = ledger.book();
-  return book.open_prices() > kMaxOpenPrices || book.is_crowded() ||
-         (book.first_open() && ledger.open_bytes() > budget::kOpenBytesWhenFull);
+  return ledger.has_open_prices_over(kMaxOpenPrices) || ledger.is_crowded() ||
+         (ledger.first_open() && ledger.has_open_bytes_over(budget::kOpenBytesWhenFull));
 }
 
 bool Sealer::has_no_room_for(const Ledger& ledger, const wire::LineState& line) {
-  return is_full(ledger) || ledger.book().open_windows() > kMaxOpenWindows ||
-         has_many_notes(line, ledger.book());
+  return is_full(ledger) || ledger.has_open_windows_over(kMaxOpenWindows) ||
+         (has_many_notes(line) && ledger.first_open());
 }
 
 bool Sealer::is_bursting(const Ledger& ledger) {
-  return ledger.book().first_open() && ledger.open_bytes() > budget::kOpenBytes;
+  return ledger.first_open() && ledger.has_open_bytes_over(budget::kOpenBytes);
 }
 
 Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clock) {
@@ -114,7 +112,7 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
     if (front.passed <= closed) return {};
     return {.wait = closed + wire::step_of(settings) - clock};
   }
-  invariant(ledger.book().sealed() < *version && *version <= clock,
+  invariant(ledger.sealed() < *version && *version <= clock,
             "a version is sealed once, and never before the clock has reached it");
 
   const Window window = Window{.version = *version,
@@ -180,7 +178,7 @@ bool Sealer::gives_up_on_results(const Ledger& ledger, Version version, Instant 
     }
   }
   if (!holds_up_a_line || now < *owed_since_ + kOwedPatience) return false;
-  given_up_until_ = ledger.book().last_open();
+  given_up_until_ = ledger.last_open();
   return true;
 }
 
@@ -280,29 +278,28 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     return !entry.first.empty() && !ledger.find_line(entry.first);
   });
   const wire::Settings& settings = ledger.settings();
-  const PriceTable& book = ledger.book();
-  Front front{.passed = std::max(is_full(ledger) ? *book.first_open() : Version{},
+  Front front{.passed = std::max(is_full(ledger) ? *ledger.first_open() : Version{},
                                  ledger.lines().left_passed())};
   front.passed = std::max(front.passed, left_passed_);
   overdue_ = version_at(clock - lag_limit(settings), settings);
   const bool is_live =
-      ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
+      ledger.lines().is_live() && clock < ledger.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
   bool any_blank = false;
   bool any_unheard = false;
   starves_a_line_ = false;
-  const Version sealed_by_main = settings.site().empty() ? book.sealed() : elsewhere_.sealed;
+  const Version sealed_by_main = settings.site().empty() ? ledger.sealed() : elsewhere_.sealed;
   note_backlog({}, elsewhere_.backlog_since, sealed_by_main, clock);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
     if (timely_since_) seen.note_timely_line();
-    if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {
+    if (has_no_room_for(ledger, line) && seen.passed() >= *ledger.first_open()) {
       seen.excuse(now);
       starves_a_line_ |= !line.ended() && !is_backfilling(line);
     }
     note_backlog(name, to_time(line.timing().backlog_ns()), sealed_by_main, clock);
     // A site that has neither a running line nor a price to seal stands still.
-    if (line.run() != 0 && (!line.ended() || book.first_open())) {
+    if (line.run() != 0 && (!line.ended() || ledger.first_open())) {
       front.passed = std::max(front.passed, elsewhere_.passed);
       any_timely |= elsewhere_.is_timely && elsewhere_.passed >= overdue_;
     }
@@ -437,7 +434,7 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
   Instant until = is_expected ? wait_for_declared(line, window) : kNoWait;
   if (watch.state() == State::kEnded) return until;
 
-  const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();
+  const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.sealed();
   if (line.misses() < (line.has_site() ? 1 : kMissesTolerated) || is_back) {
     until = std::max(until, window.passed_at + max_wait(settings));
   }

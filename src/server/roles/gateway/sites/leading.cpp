@@ -58,7 +58,7 @@ void describe_open_quotes(const Ledger& ledger, wire::SiteLines& lines) {
 
 wire::SiteLines describe_lines(const Ledger& ledger, const Watches& watches, Version sealed) {
   wire::SiteLines lines;
-  lines.set_active(ledger.book().first_open().has_value());
+  lines.set_active(ledger.first_open().has_value());
   lines.set_holes_since_ns(count(ledger.affected_since()));
   for (const auto& [name, line] : ledger.lines()) {
     if (line.run() == 0 || line.moved_ns() != 0) continue;
@@ -201,7 +201,7 @@ void number_part(wire::SitePart& part, const SiteTable& site, std::optional<std:
 /// forgotten. So it seals once it has heard how far those went, or else when it must make room.
 bool Leader::awaits_numbers() const {
   return !ledger_.settings().site().empty() && !passed_up_ && !Sealer::is_full(ledger_) &&
-         ledger_.book().open_windows() <= Sealer::kMaxOpenWindows;
+         !ledger_.has_open_windows_over(Sealer::kMaxOpenWindows);
 }
 
 /// Tells the log of each site before anything is sealed, so that steps name it until it is heard.
@@ -286,17 +286,17 @@ void Leader::pass_up(std::vector<PricePart> parts, const wire::Step& step) {
 }
 
 std::optional<wire::SitePulse> Leader::pulse(UnixNanos clock) const {
-  const PriceTable& book = ledger_.book();
   const Instant now = env_.now();
   wire::SitePulse pulse;
   pulse.set_after(ledger_.site().number());
   pulse.set_at_ns(count(clock));
   pulse.set_holds(count(sealer_.held(now)));
-  *pulse.mutable_lines() = describe_lines(ledger_, sealer_.watches(), book.sealed());
-  Version empty_until =
-      book.first_open() ? *book.first_open() - wire::step_of(book.settings()) : Version::max();
+  *pulse.mutable_lines() = describe_lines(ledger_, sealer_.watches(), ledger_.sealed());
+  Version empty_until = ledger_.first_open()
+                            ? *ledger_.first_open() - wire::step_of(ledger_.settings())
+                            : Version::max();
   // A site with prices still to seal is not lost, whatever became of its producers.
-  bool is_lost = !book.first_open();
+  bool is_lost = !ledger_.first_open();
   bool has_dead_line = false;
   for (const auto& [name, line] : ledger_.lines()) {
     if (line.run() == 0) continue;
@@ -304,7 +304,7 @@ std::optional<wire::SitePulse> Leader::pulse(UnixNanos clock) const {
     if (found == sealer_.watches().end() || found->second.run() != line.run()) return std::nullopt;
     const LineWatch& watch = found->second;
     if (now < watch.heard_at() + kJustHeard) pulse.set_heard(true);
-    if (has_ended_empty(line) && watch.passed() < book.first_open().value_or(Version::max())) {
+    if (has_ended_empty(line) && watch.passed() < ledger_.first_open().value_or(Version::max())) {
       pulse.set_left_passed(std::max(pulse.left_passed(), count(watch.passed())));
     }
     if (line.ended()) continue;
@@ -316,7 +316,7 @@ std::optional<wire::SitePulse> Leader::pulse(UnixNanos clock) const {
     if (is_waited_for || sealer_.is_timely(watch)) pulse.set_timely(true);
     is_lost = is_lost && (watch.closed_at() || refused_since(line, clock));
     // An idle run that has sent nothing earns trust by seals, and this site may never have had one.
-    const bool is_left_to_main = line.reached_ns() == 0 && book.sealed() == Version{} &&
+    const bool is_left_to_main = line.reached_ns() == 0 && ledger_.sealed() == Version{} &&
                                  watch.state() != LineWatch::State::kStarting;
     if (!is_left_to_main || lag_of(line) > kMaxLag || !watch.is_idle(now)) {
       empty_until = std::min(empty_until, watch.passed());
@@ -326,12 +326,13 @@ std::optional<wire::SitePulse> Leader::pulse(UnixNanos clock) const {
   }
   // With no line left to hear, the site still owes the prices that the main log is waiting for.
   const auto has_ended = [](const wire::SiteLine& line) { return line.ended(); };
-  if (book.first_open() && *book.first_open() <= sealer_.elsewhere().passed &&
+  if (ledger_.first_open() && *ledger_.first_open() <= sealer_.elsewhere().passed &&
       std::ranges::all_of(pulse.lines().lines(), has_ended)) {
     pulse.set_heard(true);
   }
   // A site that has never had a quote can seal nothing, so the main log has to give that line up.
-  if (has_dead_line && book.sealed() == Version{} && !book.first_open()) pulse.set_heard(false);
+  if (has_dead_line && ledger_.sealed() == Version{} && !ledger_.first_open())
+    pulse.set_heard(false);
   pulse.set_lost(is_lost);
   if (!pulse.lines().backfilling()) pulse.set_empty_until(count(empty_until));
   return pulse;

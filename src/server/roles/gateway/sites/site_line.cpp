@@ -261,8 +261,6 @@ std::vector<wire::LineReport> site_reports(const wire::LineState& line, const wi
   return reports;
 }
 
-bool has_many_notes(const wire::LineState& line, const PriceTable& book) {
-  return line.site().notes_size() > kMaxNotes && book.first_open().has_value();
-}
+bool has_many_notes(const wire::LineState& line) { return line.site().notes_size() > kMaxNotes; }
 
 }  // namespace comove

@@ -34,6 +34,6 @@ std::vector<wire::LineReport> site_reports(const wire::LineState& line, const wi
                                            Version sealed);
 
 /// Whether the site is so far ahead of the seals that it should not be read from until the next.
-bool has_many_notes(const wire::LineState& line, const PriceTable& book);
+bool has_many_notes(const wire::LineState& line);
 
 }  // namespace comove

@@ -79,6 +79,22 @@ bool Ledger::fits_checkpoint() const {
          budget::kBacklogBytes + budget::kCursorsBytes + budget::kCatalogBytes;
 }
 
+bool Ledger::has_open_prices_over(std::size_t limit) const {
+  return keeper_.open_at_most().prices > limit && book().open_prices() > limit;
+}
+
+bool Ledger::has_open_windows_over(std::size_t limit) const {
+  return keeper_.open_at_most().windows > limit && book().open_windows() > limit;
+}
+
+bool Ledger::has_open_bytes_over(std::size_t limit) const {
+  return (keeper_.open_at_most().bytes + site_.bytes()) * weight_ > limit && open_bytes() > limit;
+}
+
+bool Ledger::is_crowded() const {
+  return symbols().in_use() > Listings::kMaxListed && book().is_crowded();
+}
+
 void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacked) {
   invariant(is_started() || record.has_settings(), "the log starts with its settings");
   require_record_format("record", record.format());
@@ -94,8 +110,8 @@ void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacke
     case wire::Record::kRun:
       return start_run(record.run());
     case wire::Record::kQuotes:
-      return take_quotes(record.quotes(),
-                         unpacked ? *unpacked : QuoteBatch::unpack(record.quotes().packed()));
+      return apply(record.quotes(),
+                   unpacked ? *unpacked : QuoteBatch::unpack(record.quotes().packed()));
     case wire::Record::kSeal:
       keeper_.queue(PriceKeeper::kQuotesWorthWaking + record.seal().returns_size(),
                     [record = record](LogStepper& stepper) { stepper.apply(record); });
@@ -135,8 +151,11 @@ void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacke
 }
 
 void Ledger::apply(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
-  keeper_.stepper().apply(record, quotes.quotes());
-  note_quotes(record, quotes);
+  site_.take(record.line(), quotes, sealed_, settings());
+  lines_.take(record, quotes, sealed_, settings());
+  twins_.take(record, quotes, lines_);
+  if (!record.cursor().empty()) ++cursors_;
+  keeper_.queue(record, quotes);
 }
 
 void Ledger::start_run(const wire::RunRecord& record) {
@@ -146,19 +165,6 @@ void Ledger::start_run(const wire::RunRecord& record) {
   }
   twins_.start_run(record, lines_);
   ++run_serial_;
-}
-
-void Ledger::take_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
-  note_quotes(record, quotes);
-  keeper_.queue(quotes.size(),
-                [record, quotes](LogStepper& stepper) { stepper.apply(record, quotes.quotes()); });
-}
-
-void Ledger::note_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
-  site_.take(record.line(), quotes, sealed_, settings());
-  lines_.take(record, quotes, sealed_, settings());
-  twins_.take(record, quotes, lines_);
-  if (!record.cursor().empty()) ++cursors_;
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,

@@ -54,7 +54,7 @@ class Ledger {
   /// Throws Error for a record in a newer format. `unpacked` are its quotes, if they are at hand.
   void apply(const wire::Record& record, std::optional<QuoteBatch> unpacked = {});
 
-  /// For the leader, which has the quotes unpacked already.
+  /// The same for a record of quotes, which need not be packed yet.
   void apply(const wire::QuotesRecord& record, const QuoteBatch& quotes);
 
   /// For the leader: seals a version, and returns the step for its record.
@@ -68,8 +68,17 @@ class Ledger {
 
   /// False until the first record, which holds the settings. Until then there is no book.
   bool is_started() const { return settings_.has_value(); }
-  /// It waits for the lane, if there is one. The next two never do.
+  /// It waits for the lane, if there is one, so it is not for what is done at every batch.
   const PriceTable& book() const { return keeper_.stepper().book(); }
+  /// These tell exactly what the book would. A leader's wait for the lane only near the limit.
+  const SymbolTable& symbols() const { return keeper_.symbols(); }
+  std::optional<Version> first_open() const { return keeper_.open_at_most().first; }
+  Version last_open() const { return keeper_.open_at_most().last; }
+  bool has_open_prices_over(std::size_t limit) const;
+  bool has_open_windows_over(std::size_t limit) const;
+  bool has_open_bytes_over(std::size_t limit) const;
+  bool is_crowded() const;
+
   const wire::Settings& settings() const { return *settings_; }
   Version sealed() const { return sealed_; }
   /// The log's active format: that of its newest record. Checkpoints and all rules go by it.
@@ -109,8 +118,6 @@ class Ledger {
  private:
   void start_run(const wire::RunRecord& record);
   void name_holes(wire::Step& step) const;
-  void take_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes);
-  void note_quotes(const wire::QuotesRecord& record, const QuoteBatch& quotes);
   void note_seal(wire::Step step, std::uint32_t format);
   void note_gaps(const wire::Step& step);
   void note_misses(wire::Step& step);

@@ -1,13 +1,43 @@
 #include "roles/gateway/state/price_keeper.hpp"
 
+#include <algorithm>
 #include <deque>
 #include <exception>
 #include <mutex>
 #include <utility>
 
 #include "base/error.hpp"
+#include "wire/settings.hpp"
 
 namespace comove {
+namespace {
+
+/// What is known of a book whatever plain quotes it has yet to take.
+struct Outlook {
+  explicit Outlook(const PriceTable& book)
+      : open{book.first_open(), book.last_open(), book.open_prices(), book.open_windows(),
+             book.open_bytes()},
+        symbols(&book.symbols()),
+        sealed(book.sealed()),
+        step(wire::step_of(book.settings())) {}
+
+  void add(const QuoteBatch& quotes) {
+    const Version first = first_version(quotes.times().oldest, sealed, step);
+    const Version last = first_version(quotes.times().newest, sealed, step);
+    open.last = open.first ? std::max(open.last, last) : last;
+    open.first = std::min(open.first.value_or(first), first);
+    open.prices += quotes.size();
+    open.windows += std::min<std::size_t>(quotes.size(), (last - first) / step + 1);
+    open.bytes += quotes.size() * PriceTable::kMostOpenBytesPerQuote;
+  }
+
+  OpenPrices open;
+  const SymbolTable* symbols;
+  Version sealed;
+  std::chrono::seconds step;
+};
+
+}  // namespace
 
 /// What the loop and the lane share. It never moves.
 class PriceKeeper::Desk {
@@ -18,6 +48,42 @@ class PriceKeeper::Desk {
 
   void queue(std::size_t quotes, std::function<void(LogStepper&)> work) {
     if (!lane_) return work(stepper_);
+    outlook_.reset();
+    push(quotes, std::move(work));
+  }
+
+  void queue(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
+    const bool is_plain = record.new_symbols().empty() && !record.has_site();
+    if (is_plain && quotes.empty()) return;
+    if (!lane_) return stepper_.apply(record, quotes.quotes());
+    if (is_settled_) outlook_.emplace(stepper_.book());
+    if (is_plain && outlook_) {
+      outlook_->add(quotes);
+    } else {
+      outlook_.reset();
+    }
+    push(quotes.size(),
+         [record, quotes](LogStepper& stepper) { stepper.apply(record, quotes.quotes()); });
+  }
+
+  LogStepper& settle() {
+    if (is_settled_) return stepper_;
+    work_off();
+    if (error_) std::rethrow_exception(error_);
+    is_settled_ = true;
+    outlook_.reset();
+    return stepper_;
+  }
+
+  Outlook outlook() { return outlook_ ? *outlook_ : Outlook(settle().book()); }
+
+ private:
+  struct Job {
+    std::size_t quotes = 0;
+    std::function<void(LogStepper&)> work;
+  };
+
+  void push(std::size_t quotes, std::function<void(LogStepper&)> work) {
     {
       const std::scoped_lock lock{queue_mutex_};
       // Even a record without quotes takes memory.
@@ -26,20 +92,6 @@ class PriceKeeper::Desk {
     is_settled_ = false;
     review();
   }
-
-  LogStepper& settle() {
-    if (is_settled_) return stepper_;
-    work_off();
-    if (error_) std::rethrow_exception(error_);
-    is_settled_ = true;
-    return stepper_;
-  }
-
- private:
-  struct Job {
-    std::size_t quotes = 0;
-    std::function<void(LogStepper&)> work;
-  };
 
   /// Decides who is to do the queue, if anyone is yet.
   void review() {
@@ -87,6 +139,7 @@ class PriceKeeper::Desk {
 
   // The loop's.
   bool is_settled_ = true;
+  std::optional<Outlook> outlook_;  ///< While all that was queued since then is plain quotes.
   bool is_lane_busy_ = false;
   std::unique_ptr<Lane> lane_;
 };
@@ -107,6 +160,14 @@ void PriceKeeper::queue(std::size_t quotes, std::function<void(LogStepper&)> wor
   desk_->queue(quotes, std::move(work));
 }
 
+void PriceKeeper::queue(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
+  desk_->queue(record, quotes);
+}
+
 LogStepper& PriceKeeper::stepper() const { return desk_->settle(); }
+
+OpenPrices PriceKeeper::open_at_most() const { return desk_->outlook().open; }
+
+const SymbolTable& PriceKeeper::symbols() const { return *desk_->outlook().symbols; }
 
 }  // namespace comove
