@@ -84,17 +84,30 @@ void SymbolTable::prefetch(std::string_view name) const {
 }
 
 void SymbolMap::refresh(std::span<const std::string> names, const SymbolTable& table) {
-  numbers_.resize(names.size());
+  numbers_.resize(names.size(), kNone);
   if (std::exchange(generation_, table.generation()) == table.generation()) return;
   std::erase_if(mapped_, [&](SymbolId own) {
-    std::optional<SymbolId>& number = numbers_[index(own)];
-    if (index(*number) >= table.size() || table.name(*number) != names[index(own)]) number.reset();
-    return !number;
+    std::uint32_t& number = numbers_[index(own)];
+    if (number >= table.size() || table.names()[number] != names[index(own)]) number = kNone;
+    return number == kNone;
   });
 }
 
+bool SymbolMap::look_up(std::span<const std::uint32_t> own,
+                        std::span<std::uint32_t> numbers) const {
+  const std::span<const std::uint32_t> known = numbers_;
+  std::uint32_t all_bits = 0;
+#pragma GCC unroll 4
+  for (std::size_t i = 0; i < own.size(); ++i) {
+    if (own[i] >= known.size()) [[unlikely]]
+      return false;
+    all_bits |= numbers[i] = known[own[i]];
+  }
+  return all_bits != kNone;
+}
+
 void SymbolMap::set(SymbolId own, SymbolId number) {
-  numbers_[index(own)] = number;
+  numbers_[index(own)] = index(number);
   mapped_.push_back(own);
 }
 
@@ -103,7 +116,7 @@ void SymbolMap::find_all(std::span<const std::string> names, const SymbolTable& 
   refresh(names, table);
   for (std::uint32_t i = 0; i < names.size(); ++i) {
     if (i + kLookAhead < names.size()) table.prefetch(names[i + kLookAhead]);
-    if (numbers_[i]) continue;
+    if (numbers_[i] != kNone) continue;
     if (const auto number = table.find(names[i])) set(SymbolId{i}, *number);
   }
 }
@@ -112,11 +125,11 @@ void SymbolMap::renumber(std::span<Quote> quotes, std::span<const std::string> n
                          SymbolTable& table) {
   refresh(names, table);
   for (Quote& quote : quotes) {
-    const std::optional<SymbolId>& number = (*this)[quote.symbol];
-    if (!number) [[unlikely]] {
+    const std::uint32_t& number = numbers_[index(quote.symbol)];
+    if (number == kNone) [[unlikely]] {
       set(quote.symbol, table.intern(names[index(quote.symbol)]));
     }
-    quote.symbol = *number;
+    quote.symbol = SymbolId{number};
   }
 }
 

@@ -73,7 +73,13 @@ class SymbolMap {
   /// `names` are the file's or line's own, and may only have grown.
   void refresh(std::span<const std::string> names, const SymbolTable& table);
 
-  const std::optional<SymbolId>& operator[](SymbolId own) const { return numbers_[index(own)]; }
+  std::optional<SymbolId> operator[](SymbolId own) const {
+    const std::uint32_t number = numbers_[index(own)];
+    return number == kNone ? std::nullopt : std::optional(SymbolId{number});
+  }
+  void prefetch(SymbolId own) const { __builtin_prefetch(&numbers_[index(own)]); }
+  /// Writes the number of each of `own`, which may be any. Returns false if one has none.
+  bool look_up(std::span<const std::uint32_t> own, std::span<std::uint32_t> numbers) const;
   void set(SymbolId own, SymbolId number);
 
   /// Sets the number of each name that `table` has. For many new names, it is quicker than finding
@@ -84,7 +90,9 @@ class SymbolMap {
   void renumber(std::span<Quote> quotes, std::span<const std::string> names, SymbolTable& table);
 
  private:
-  std::vector<std::optional<SymbolId>> numbers_;
+  static constexpr std::uint32_t kNone = ~std::uint32_t{0};
+
+  std::vector<std::uint32_t> numbers_;
   std::vector<SymbolId> mapped_;  ///< Those that have a number.
   std::uint64_t generation_ = 0;
 };

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "roles/gateway/state/ledger.hpp"
+#include "market/prices.hpp"
 
 namespace comove {
 
@@ -12,6 +12,8 @@ struct Appender::Job {
   /// These belong to a lane until `ready`.
   wire::Record record;
   QuoteBatch quotes;
+  std::uint32_t max_spread_e4 = 0;
+  std::size_t unusable = 0;
   QuotePacker::Task packing;
   std::function<void(wire::Record&)> complete;
   std::string payload;
@@ -23,6 +25,9 @@ struct Appender::Job {
   void encode() {
     if (!quotes.empty()) {
       record.mutable_quotes()->set_packed(packing.pack(quotes.quotes()));
+      unusable = std::ranges::count_if(
+          quotes.quotes(),
+          [limit = max_spread_e4](const Quote& quote) { return !is_usable(quote, limit); });
       // Quotes may be stored long before their seal, so retention must know how far they reach.
       const UnixNanos newest = quotes.times().newest;
       mark = {.key = count(Version{std::chrono::floor<std::chrono::seconds>(newest)})};
@@ -36,16 +41,23 @@ struct Appender::Job {
   }
 };
 
-void Appender::append(wire::Record record, std::optional<log::Mark> mark, QuoteBatch quotes) {
+void Appender::append(wire::Record record, std::optional<log::Mark> mark) {
+  const std::size_t bytes = record.ByteSizeLong();
+  const auto job = enqueue({.record = std::move(record), .mark = std::move(mark), .bytes = bytes});
+  job->encode();
+  finish(*job);
+}
+
+void Appender::append_quotes(wire::Record record, QuoteBatch quotes, std::uint32_t max_spread_e4) {
+  if (quotes.empty()) return append(std::move(record), {});
   const std::size_t bytes = record.ByteSizeLong() + quotes.size() * sizeof(Quote);
-  record.set_format(format_);
-  const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
-                                                                   .quotes = std::move(quotes),
-                                                                   .mark = std::move(mark),
-                                                                   .bytes = bytes}));
-  waiting_bytes_ += bytes;
-  if (!job->quotes.empty()) job->packing = packer_.plan(job->record.quotes().line());
-  if (const std::size_t size = job->packing.cost(job->quotes.size()); lanes_.wants(size)) {
+  const QuotePacker::Task packing = packer_.plan(record.quotes().line());
+  const auto job = enqueue({.record = std::move(record),
+                            .quotes = std::move(quotes),
+                            .max_spread_e4 = max_spread_e4,
+                            .packing = packing,
+                            .bytes = bytes});
+  if (const std::size_t size = packing.cost(job->quotes.size()); lanes_.wants(size)) {
     return lanes_.post(
         size, [job] { job->encode(); }, [this, job] { finish(*job); });
   }
@@ -55,18 +67,26 @@ void Appender::append(wire::Record record, std::optional<log::Mark> mark, QuoteB
 
 void Appender::append_later(wire::Record record, log::Mark mark, std::size_t bytes,
                             std::function<void(wire::Record&)> complete) {
-  record.set_format(format_);
-  const auto job = waiting_.emplace_back(std::make_shared<Job>(Job{.record = std::move(record),
-                                                                   .complete = std::move(complete),
-                                                                   .mark = std::move(mark),
-                                                                   .bytes = bytes}));
-  waiting_bytes_ += bytes;
+  const auto job = enqueue({.record = std::move(record),
+                            .complete = std::move(complete),
+                            .mark = std::move(mark),
+                            .bytes = bytes});
   lanes_.post(
       bytes / sizeof(Quote), [job] { job->encode(); }, [this, job] { finish(*job); });
 }
 
+std::shared_ptr<Appender::Job> Appender::enqueue(Job job) {
+  job.record.set_format(format_);
+  waiting_bytes_ += job.bytes;
+  return waiting_.emplace_back(std::make_shared<Job>(std::move(job)));
+}
+
 void Appender::finish(Job& job) {
   job.ready = true;
+  if (job.record.has_quotes()) {
+    metrics_.add("quotes", job.quotes.size());
+    metrics_.add("unusable_quotes", job.unusable);
+  }
   packer_.learn(job.packing);
   drain();
 }

@@ -20,24 +20,32 @@
 namespace comove {
 
 /// Encodes one leadership's records and appends them, in order. Under load, batches of quotes are
-/// packed on several lanes, and the records after a batch wait for it.
+/// decoded and packed on several lanes, and the records after a batch wait for it.
 class Appender {
  public:
   /// Beyond this many quotes that wait for their commit, further ones are unpacked again.
-  static constexpr std::size_t kMaxKeptQuotes = 1 << 20;
+  static constexpr std::size_t kMaxKeptQuotes = 2 << 20;
 
   /// `on_seal` is given the step of each seal, as soon as the log has taken that.
   Appender(Env& env, log::ReplicatedLog& log, std::uint32_t format,
            std::function<void(wire::Step)> on_seal)
-      : log_(log), format_(format), on_seal_(std::move(on_seal)), lanes_(env, "pack") {}
+      : metrics_(env.metrics()),
+        log_(log),
+        format_(format),
+        on_seal_(std::move(on_seal)),
+        lanes_(env, "pack") {}
 
   /// The format of the records that it is given from now on.
   std::uint32_t format() const { return format_; }
   void set_format(std::uint32_t format) { format_ = format; }
 
-  /// `quotes` go into a record of quotes. If the log does not take the record, this leadership is
-  /// ending, and it takes no later one either.
-  void append(wire::Record record, std::optional<log::Mark> mark, QuoteBatch quotes = {});
+  /// If the log does not take the record, this leadership is ending, and it takes no later one
+  /// either.
+  void append(wire::Record record, std::optional<log::Mark> mark);
+
+  /// The same for a record that `quotes` go into. They are counted, as usable or not by that
+  /// spread.
+  void append_quotes(wire::Record record, QuoteBatch quotes, std::uint32_t max_spread_e4);
 
   /// The same for a record of about `bytes` that `complete` has yet to fill in, on another thread.
   void append_later(wire::Record record, log::Mark mark, std::size_t bytes,
@@ -52,9 +60,11 @@ class Appender {
  private:
   struct Job;
 
+  std::shared_ptr<Job> enqueue(Job job);
   void finish(Job& job);
   void drain();
 
+  Metrics& metrics_;
   log::ReplicatedLog& log_;
   std::uint32_t format_;
   std::function<void(wire::Step)> on_seal_;

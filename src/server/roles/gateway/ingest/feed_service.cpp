@@ -94,7 +94,7 @@ void FeedService::announce(Producer& producer) const {
   producer.link->send(message);
 }
 
-void FeedService::receive(Producer& producer, const wire::Message& outer) {
+void FeedService::receive(Producer& producer, wire::Message& outer) {
   const wire::FeedMessage& message = outer.feed();
   if (message.has_forward()) return forward(producer);
   if (!message.has_open() && !message.has_batch() && !message.has_split() && !message.has_clock()) {
@@ -109,7 +109,8 @@ void FeedService::receive(Producer& producer, const wire::Message& outer) {
   // Anything meant for an earlier leadership is dropped. The producer has been told, and resends.
   try {
     if (message.has_batch()) {
-      if (producer.session && !producer.refusal) take(producer, message.batch());
+      if (producer.session && !producer.refusal)
+        take(producer, *outer.mutable_feed()->mutable_batch());
     } else if (message.has_clock()) {
       tell_time(producer, message.clock());
     } else if (message.has_split()) {
@@ -187,7 +188,7 @@ void FeedService::forward(Producer& producer) {
   producer.upstream = dial_leader_({.on_message = pass_on, .on_close = stop});
 }
 
-void FeedService::take(Producer& producer, const wire::Batch& batch) {
+void FeedService::take(Producer& producer, wire::Batch& batch) {
   if (const int size = batch.quotes().symbol_size(); size > 0) {
     producer.offered = std::max(producer.offered, batch.first() + size - 1);
     if (!producer.timed) producer.timed = {producer.offered, env_.now()};

@@ -109,13 +109,13 @@ class FeedService {
 
   /// Whether any connection has this run open.
   bool is_connected(const Leader::Session& run) const;
-  void receive(Producer& producer, const wire::Message& outer);
+  void receive(Producer& producer, wire::Message& outer);
   void open(Producer& producer);
   void open_waiting(Producer& producer);
   void refuse(Producer& producer, const Error& error) const;
   void send_refusal_if_due(Producer& producer) const;
   void forward(Producer& producer);
-  void take(Producer& producer, const wire::Batch& batch);
+  void take(Producer& producer, wire::Batch& batch);
   void tell_time(Producer& producer, const wire::ClockCheck& check) const;
   void answer_split(Producer& producer) const;
   void regulate(Producer& producer);

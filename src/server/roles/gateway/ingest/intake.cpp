@@ -62,38 +62,52 @@ std::uint32_t Intake::slot_limit() {
   return slot_limit_;
 }
 
+QuoteBatch Intake::admit_whole(Symbols& symbols, UnixNanos clock,
+                               wire::QuoteColumns& columns) const {
+  const int size = columns.symbol_size();
+  if (size == 0 || std::cmp_greater(size, kMaxBatchQuotes) || columns.time_delta_size() != size ||
+      columns.bid_size() != size || columns.spread_size() != size || columns.price_unit() <= 0) {
+    return {};
+  }
+  symbols.logged_as.refresh(symbols.names, ledger_.symbols());
+  wire::QuoteColumns logged;
+  logged.mutable_symbol()->Reserve(size);
+  const std::span numbers(logged.mutable_symbol()->AddNAlreadyReserved(size), size);
+  if (!symbols.logged_as.look_up({columns.symbol().data(), numbers.size()}, numbers)) return {};
+  const BatchTimes times = QuoteBatch::times_of(columns);
+  if (!is_plausible(times.oldest, clock) || !is_plausible(times.newest, clock)) return {};
+  logged.mutable_time_delta()->Swap(columns.mutable_time_delta());
+  logged.mutable_bid()->Swap(columns.mutable_bid());
+  logged.mutable_spread()->Swap(columns.mutable_spread());
+  logged.set_price_unit(columns.price_unit());
+  return {std::move(logged), times};
+}
+
 void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,
                   std::vector<Quote>& quotes, wire::QuotesRecord& record) {
   symbols.logged_as.refresh(symbols.names, ledger_.symbols());
-  const std::uint32_t max_spread_e4 = ledger_.settings().max_spread_e4();
   const bool exactly =
       record.has_places() ||
       ledger_.twins().find(record.line(), ledger_.find_line(record.line())->run()) != nullptr;
   UnixNanos reached;
   std::size_t kept = 0;
-  std::size_t unusable = 0;
   for (std::size_t i = 0; i < quotes.size(); ++i) {
     if (i + kLookAhead < quotes.size()) {
-      __builtin_prefetch(&symbols.logged_as[quotes[i + kLookAhead].symbol]);
+      symbols.logged_as.prefetch(quotes[i + kLookAhead].symbol);
     }
     const Quote& quote = quotes[i];
     if (!is_plausible(quote.time, clock)) [[unlikely]] {
       refuse(record, first + i, exactly, [&] { return why_implausible(quote.time, clock); });
       continue;
     }
-    const bool usable = is_usable(quote, max_spread_e4);
-    const std::optional<SymbolId>& logged_as = symbols.logged_as[quote.symbol];
-    if (!logged_as && !define(symbols, quote.symbol, usable, record)) [[unlikely]] {
+    if (!symbols.logged_as[quote.symbol] && !define(symbols, quote, record)) [[unlikely]] {
       refuse(record, first + i, exactly, no_room);
       continue;
     }
     reached = std::max(reached, quote.time);
-    unusable += usable ? 0 : 1;
     if (kept != i) quotes[kept] = quote;
-    quotes[kept++].symbol = *logged_as;
+    quotes[kept++].symbol = *symbols.logged_as[quote.symbol];
   }
-  metrics_.add("quotes", kept);
-  metrics_.add("unusable_quotes", unusable);
   metrics_.add("refused_quotes", quotes.size() - kept);
   quotes.resize(kept);
   record.set_reached_ns(count(reached));
@@ -111,17 +125,18 @@ void Intake::join_surplus_refusals(wire::QuotesRecord& record) {
 }
 
 /// Finds the symbol in the log's table, or adds it. Returns false if there is no room.
-bool Intake::define(Symbols& symbols, SymbolId own, bool usable, wire::QuotesRecord& record) {
+bool Intake::define(Symbols& symbols, const Quote& quote, wire::QuotesRecord& record) {
   const SymbolTable& table = ledger_.symbols();
-  const std::string& name = symbols.names[index(own)];
+  const std::string& name = symbols.names[index(quote.symbol)];
   std::optional<SymbolId> number = table.find(name);
   if (!number) {
+    const bool usable = is_usable(quote, ledger_.settings().max_spread_e4());
     if (table.in_use() >= (usable ? kMaxSymbols : kRoomForUnusable)) return false;
     number = ledger_.intern(name);
     record.add_new_symbols(name);
     record.add_new_ids(index(*number));
   }
-  symbols.logged_as.set(own, *number);
+  symbols.logged_as.set(quote.symbol, *number);
   return true;
 }
 

@@ -27,6 +27,11 @@ class Intake {
   /// Changes `symbols` as the batch says. Throws Error for an invalid symbol, or too many.
   static void learn_symbols(Symbols& symbols, const wire::Batch& batch);
 
+  /// The short way, which decodes nothing, for columns that are well-formed and have no quote to
+  /// refuse and no symbol that is new to `symbols`. It takes all but their symbols out of them.
+  /// Otherwise it leaves them as they are, and returns an empty batch.
+  QuoteBatch admit_whole(Symbols& symbols, UnixNanos clock, wire::QuoteColumns& columns) const;
+
   /// Drops the quotes that are refused, and gives the rest the log's symbol numbers. `first` is the
   /// number of the first quote. Fills in the record's new symbols, refusals and `reached_ns`. The
   /// refusals are exact for twins, and if the record has places.
@@ -40,7 +45,7 @@ class Intake {
   std::uint32_t slot_limit();
 
  private:
-  bool define(Symbols& symbols, SymbolId own, bool usable, wire::QuotesRecord& record);
+  bool define(Symbols& symbols, const Quote& quote, wire::QuotesRecord& record);
 
   Metrics& metrics_;
   const Cluster& cluster_;

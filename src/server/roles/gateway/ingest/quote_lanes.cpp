@@ -6,9 +6,9 @@
 namespace comove {
 namespace {
 
-/// The loop is busy at this many quotes in a spell, which is 6 million a second.
+/// The loop is busy at this many quotes in a spell, which is a million a second.
 constexpr Duration kSpell = 20ms;
-constexpr std::size_t kBusyQuotes = 120'000;
+constexpr std::size_t kBusyQuotes = 20'000;
 /// A lane takes no further job once it has this many quotes, since a seal may wait for them.
 constexpr std::size_t kQuotesAtOnce = 16'384;
 

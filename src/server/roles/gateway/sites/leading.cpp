@@ -472,9 +472,7 @@ void Leader::store_from_site(const std::string& site_line, wire::SitePart part,
   part.set_behind(line->site().number() - part.previous());
   *logged.mutable_site() = std::move(part);
   const bool returns = line->site().retired();
-  const QuoteBatch batch = std::move(quotes);
-  ledger_.apply(logged, batch);
-  appender_.append(std::move(record), {}, batch);
+  log_quotes(record, std::move(quotes));
   if (returns) review_round();
 }
 
