@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.hpp"
 #include "wire/frame.hpp"
 
 namespace comove {
@@ -57,6 +58,12 @@ class Link {
   virtual void send(wire::Frame frame) = 0;
   void send(const wire::Message& message) { send(wire::encode(message)); }
 
+  /// Shows life while the node's thread is held up and the rest of the process runs. Until the next
+  /// call, another thread sends `frame` after each `period`, for `limit` at most. Only a link that
+  /// a gateway has dialled does this.
+  virtual void send_if_held_up(const wire::Frame& /*frame*/, Duration /*period*/,
+                               Duration /*limit*/) {}
+
   /// Bytes sent but not yet taken by the network.
   virtual std::size_t backlog_bytes() const = 0;
 
@@ -65,6 +72,9 @@ class Link {
 
   /// How many packets it has lost, in either direction. Only a quiet link that we dialled says.
   virtual std::uint64_t lost_packets() const { return 0; }
+
+  /// Whether the peer is ahead of us: a further message has arrived, and has yet to be delivered.
+  virtual bool has_unread() const { return false; }
 
   /// While paused, no message is delivered and the peer's sends back up.
   virtual void set_paused(bool paused) = 0;
