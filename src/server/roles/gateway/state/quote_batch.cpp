@@ -64,7 +64,8 @@ BatchTimes QuoteBatch::times_of(const wire::QuoteColumns& columns) {
   for (const std::int64_t delta : columns.time_delta() | std::views::drop(1)) {
     times.add(to_time(quote_units::wrapping_add(count(times.last), delta)));
   }
-  return times;
+  // Were `times` itself returned, it would stay in memory throughout, in case it overlaps a delta.
+  return BatchTimes(times);
 }
 
 std::size_t QuoteBatch::size() const { return empty() ? 0 : contents_->size; }
