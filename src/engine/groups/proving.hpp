@@ -26,9 +26,9 @@ struct ProvenGroups {
 
 /// Chooses the groups of a graph that is small enough to be searched anew at each version. Each
 /// rank is searched exactly, and by phased local search if that does not finish within its share of
-/// the effort. Below a rank that stays unproven, the usual effort searches every other rank and the
-/// last, by turns from seed to seed. Ties go to `previous`, which may be any numbers. It keeps no
-/// state, so the same arguments give the same groups on any node.
+/// the effort. Below a rank that stays unproven, the usual effort has only local search, of every
+/// other rank and the last, by turns from seed to seed. Ties go to `previous`, which may be any
+/// numbers. It keeps no state, so the same arguments give the same groups on any node.
 ProvenGroups choose_by_proof(const Graph& graph, GroupRules rules, std::span<const Clique> previous,
                              std::uint64_t seed, Effort effort = {});
 
