@@ -87,8 +87,9 @@ void Placer::take(const std::string& judge, const wire::ListResult& proposal, In
   if (found == hashed_views_.end() || found->second->proposed >= proposal.version()) return;
   View& view = *found->second;
   view.proposed = proposal.version();
-  if (view.judges.empty() || view.changed_at >= sealed_at_) return;
-  watch_.note_win(names_[view.judges[0]], judge, view.time_us);
+  if (view.judges.empty() || view.defined_at >= sealed_at_) return;
+  // A move does not excuse a late result, since late results cause moves.
+  if (view.changed_at < sealed_at_) watch_.note_win(names_[view.judges[0]], judge, view.time_us);
   if (to_time(proposal.sealed_at_ns()) - version > kHistoryAge) return;
   const Duration waited = now - sealed_at_ + (version < sealed_ ? kRound : 0s);
   ++tally_.results;
@@ -218,7 +219,7 @@ void Placer::follow_views(const Ledger& ledger, Instant now) {
     }
     if (View& view = next->second; std::exchange(view.list, list) != list) {
       estimate(view, ledger.settings());
-      view.changed_at = now;
+      view.changed_at = view.defined_at = now;
       changed.push_back(next);
     }
     ++next;

@@ -32,6 +32,8 @@ class Placer {
   void take(const wire::ListMessage& message, Instant now);
   /// Takes a proposal that the log would take.
   void take(const std::string& judge, const wire::ListResult& proposal, Instant now);
+  /// That is about to be called for this view.
+  void prefetch(std::string_view view) const { hashed_views_.prefetch(view); }
 
   /// Call it often. Returns the change that is due, if any.
   std::optional<wire::CatalogChange> poll(const Ledger& ledger, Instant now);
@@ -41,7 +43,8 @@ class Placer {
     lists::Definition list;
     double estimate_us = 0;
     int measurements = 0;
-    /// When it was defined, or got its judges.
+    Instant defined_at;
+    /// That, or when it got its judges.
     Instant changed_at;
     std::int64_t proposed = 0;  ///< The newest version.
   };
