@@ -132,25 +132,23 @@ void ListRelay::Topic::fold() {
 }
 
 void ListRelay::publish(const std::string& serialized) {
-  invariant(record_.ParseFromString(serialized), "a batch of results parses");
-  trace::mark(trace::Point::kListCommitted, record_.results_size());
+  const StoredBatch batch(serialized);
+  trace::mark(trace::Point::kListCommitted, batch.results.size());
   const bool is_source = std::ranges::any_of(
       followers_, [](const Follower* it) { return !it->views_.empty() && !it->held_from_; });
-  auto& borrowed = *single_.mutable_committed()->mutable_results();
-  for (wire::ListResult& result : *record_.mutable_results()) {
-    Topic& topic = topics_[result.view()];
-    if (result.edit().empty()) topic.run.clear();
+  for (const StoredBatch::Result& result : batch.results) topics_.prefetch(result.view);
+  for (const StoredBatch::Result& result : batch.results) {
+    Topic& topic = topics_[result.view];
+    if (!result.is_edit) topic.run.clear();
     topic.last_at = topic.run.size();
-    borrowed.UnsafeArenaAddAllocated(&result);
-    single_.AppendToString(&topic.run);
-    borrowed.UnsafeArenaReleaseLast();
-    topic.definition = result.definition();
-    topic.decided_at_ns = record_.decided_at_ns();
+    result.append_message(topic.run);
+    topic.definition = result.definition;
+    topic.decided_at_ns = batch.decided_at_ns;
     topic.previous_key = std::exchange(topic.key, committed_.key());
-    newest_version_ = std::max(newest_version_, result.version());
+    newest_version_ = std::max(newest_version_, result.version);
     if (!is_source) continue;
     for (Reader& reader : topic.readers) {
-      if (reader.is_greeted && !reader.follower->held_from_) queue(result.view(), topic, reader);
+      if (reader.is_greeted && !reader.follower->held_from_) queue(result.view, topic, reader);
     }
   }
   if (first_version_ == 0) first_version_ = newest_version_;
@@ -163,7 +161,7 @@ void ListRelay::publish(const std::string& serialized) {
   });
 }
 
-void ListRelay::queue(const std::string& view, const Topic& topic, Reader& reader) const {
+void ListRelay::queue(std::string_view view, const Topic& topic, Reader& reader) const {
   Follower& follower = *reader.follower;
   const std::uint64_t before = std::exchange(reader.definition, topic.definition);
   // A follower keeps one definition of a view, and reads a frame's definitions first.

@@ -97,7 +97,7 @@ class ListRelay {
     std::int64_t previous_key = 0;
   };
 
-  void queue(const std::string& view, const Topic& topic, Reader& reader) const;
+  void queue(std::string_view view, const Topic& topic, Reader& reader) const;
   void greet_soon();
 
   Env& env_;
@@ -112,9 +112,6 @@ class ListRelay {
   /// Of the results that it has passed on.
   std::int64_t first_version_ = 0;
   std::int64_t newest_version_ = 0;
-  /// These two are kept for the sake of their memory.
-  wire::ListBatch record_;
-  wire::ListMessage single_;
   Handle flushing_;
   Handle greeting_;
 };

@@ -186,28 +186,28 @@ void ListTable::add(const wire::Step& step) {
 }
 
 void ListTable::add_batch(const std::string& serialized) {
-  thread_local wire::ListBatch batch;  // It keeps its memory.
-  invariant(batch.ParseFromString(serialized), "a batch of results parses");
+  const StoredBatch batch(serialized);
+  for (const StoredBatch::Result& result : batch.results) prefetch(result.view);
   ++key_;
-  for (const wire::ListResult& result : batch.results()) {
-    key_ = std::max(key_, first_key(result.version()));
-    Known& known = know(result.view());
-    known.is_under_way = known.definition != 0 && known.definition == result.definition();
+  for (const StoredBatch::Result& result : batch.results) {
+    key_ = std::max(key_, first_key(result.version));
+    Known& known = know(result.view);
+    known.is_under_way = known.definition != 0 && known.definition == result.definition;
     Chain& chain = known.chain;
     note_jump(result, chain);
-    if (chain.first() == 0) chain.set_first(result.version());
-    chain.set_last(result.version());
-    chain.set_next_group_id(result.next_group_id());
-    chain.set_check(result.check());
+    if (chain.first() == 0) chain.set_first(result.version);
+    chain.set_last(result.version);
+    chain.set_next_group_id(result.next_group_id);
+    chain.set_check(result.check);
     chain.clear_absences();
   }
 }
 
-void ListTable::note_jump(const wire::ListResult& result, const Chain& chain) {
-  const auto own = std::ranges::lower_bound(open_, result.version(), {}, &Open::version);
+void ListTable::note_jump(const StoredBatch::Result& result, const Chain& chain) {
+  const auto own = std::ranges::lower_bound(open_, result.version, {}, &Open::version);
   const std::int64_t previous = own == open_.begin() ? before_open_ : std::prev(own)->version;
   const auto& absences = chain.absences();
-  if (previous > std::max(result.follows(), absences.empty() ? 0 : absences.rbegin()->until())) {
+  if (previous > std::max(result.follows, absences.empty() ? 0 : absences.rbegin()->until())) {
     jumped_ = std::max(jumped_, previous);
   }
 }

@@ -13,6 +13,7 @@
 #include "catalog/list_view.hpp"
 #include "comove/step.pb.h"
 #include "roles/gateway/lists/name_map.hpp"
+#include "roles/gateway/lists/stored_batch.hpp"
 
 namespace comove {
 
@@ -58,6 +59,8 @@ class ListTable {
   /// Whether the proposal is of an open version and that version's definition, and follows the
   /// view's last result. So the first one wins.
   bool takes(const wire::ListResult& proposal) const;
+  /// The view is about to be looked up.
+  void prefetch(std::string_view view) const { known_.prefetch(view); }
 
   /// Adds the view's absences to a result whose `gaps` are the market's since its `follows`.
   void explain(wire::Result& result, std::int64_t step_s) const;
@@ -146,7 +149,7 @@ class ListTable {
   Known& know(std::string_view view);
   void begin_life(const std::string& view, std::int64_t sealed);
   void end_life(const std::string& view, std::int64_t sealed);
-  void note_jump(const wire::ListResult& result, const Chain& chain);
+  void note_jump(const StoredBatch::Result& result, const Chain& chain);
   /// The least is forgotten first.
   static auto rank_to_forget(const Known& known) {
     return std::tuple{known.definition != 0, known.chain.last(),
