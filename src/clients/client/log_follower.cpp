@@ -67,10 +67,21 @@ Version LogFollower::closed_until(const std::string& view) const {
 
 void LogFollower::greet(Gateway& gateway) {
   gateway.trust = Trust::kGreeting;
+  send_wishes(gateway);
+}
+
+void LogFollower::want_ahead(bool is_wanted) {
+  if (std::exchange(wants_ahead_, is_wanted) == is_wanted) return;
+  for (const Gateway& gateway : gateways_) {
+    if (gateway.trust != Trust::kClosed) send_wishes(gateway);
+  }
+}
+
+void LogFollower::send_wishes(const Gateway& gateway) {
   wire::Message message;
   wire::Follow& follow = *message.mutable_archive()->mutable_follow();
   follow.set_steps(handlers_.on_step != nullptr);
-  follow.set_ahead(handlers_.on_ahead != nullptr);
+  follow.set_ahead(handlers_.on_ahead && wants_ahead_);
   follow.set_results(handlers_.on_result ? recent_results_.value_or(1) : 0);
   follow.set_groups_first(handlers_.on_graph != nullptr);
   dialers_[gateway.rank].send(message);

@@ -93,6 +93,9 @@ class LogFollower {
   /// Restarts the steps from that version or an earlier one. Do not call it from on_step.
   void repeat_steps(Version from) { steps_->repeat_from(from); }
 
+  /// Whether on_ahead is worth the leader's sending a copy of each step. At first it is.
+  void want_ahead(bool is_wanted);
+
   /// Stops offering results of that version or later. Call it before on_step returns, if that
   /// brings another step than on_ahead did.
   void withdraw_from(Version version);
@@ -137,6 +140,7 @@ class LogFollower {
 
   Dialer::Handlers add_gateway(std::size_t rank);
   void greet(Gateway& gateway);
+  void send_wishes(const Gateway& gateway);
   static void distrust(Gateway& gateway);
   void receive(Gateway& gateway, wire::ArchiveMessage& message);
   void take_verdict(Gateway& gateway, LogWitness::Verdict verdict);
@@ -155,6 +159,7 @@ class LogFollower {
   Env& env_;
   Handlers handlers_;
   std::optional<std::uint32_t> recent_results_;
+  bool wants_ahead_ = true;
   std::optional<Freshness> freshness_;
   Archive archive_;
   LogWitness witness_{archive_};

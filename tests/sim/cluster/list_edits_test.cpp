@@ -162,6 +162,47 @@ TEST(LoggedLists, AreNotCoveredWhileTheirCommitIsUnheard) {
   }
 }
 
+/// Runs from just before a close until well after it. Returns how many offers `passes` lets
+/// through.
+int count_offers(ListFirm& firm, const auto& passes) {
+  int offers = 0;
+  firm.world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    if (!message.has_lists()) return true;
+    const wire::ListMessage inner = lists::list_message(message);
+    if (!passes(to, inner)) return false;
+    offers += inner.proposed().results_size();
+    return true;
+  };
+  firm.world.run_for(850ms);
+  firm.world.network().inspector = nullptr;
+  return offers;
+}
+
+TEST(LoggedLists, AreNotOfferedAgainWhileTheirCommitIsUnheard) {
+  ListFirm firm(1, 12);
+  firm.world.run_for(firm.scenario.now() + 1900ms - firm.world.true_time());
+  const auto passes = [](const std::string& to, const wire::ListMessage& message) {
+    return !to.starts_with("judge") || !message.has_committed();
+  };
+  EXPECT_EQ(count_offers(firm, passes), 12);
+  EXPECT_TRUE(firm.catch_up(3s));
+}
+
+/// Both judges of each view have a draft by the time that the leader goes.
+TEST(LoggedLists, AreOfferedToANewLeaderByTheirFirstJudgesAlone) {
+  ListFirm firm(1, 12);
+  firm.world.run_for(firm.scenario.now() + 1900ms - firm.world.true_time());
+  const Version from = firm.scenario.now();
+  const std::string leader = firm.scenario.deployment.leader();
+  firm.world.after(250ms, [&] { firm.world.machine(leader).lose_power(); });
+  const auto passes = [&](const std::string& to, const wire::ListMessage& message) {
+    return !message.has_proposed() || (to != leader && !message.forward());
+  };
+  EXPECT_EQ(count_offers(firm, passes), 12);
+  EXPECT_TRUE(firm.catch_up(1s));
+  EXPECT_EQ(firm.skipped(from), 0);
+}
+
 /// The leader takes a judge's results and tells the other, and then both are lost with them.
 TEST(LoggedLists, AreCoveredAfterAllIfTheLeaderLosesThem) {
   ListFirm firm(1, 12);

@@ -39,11 +39,16 @@ void ListService::receive(Caller& caller, wire::ListMessage& message) {
 void ListService::take(Caller& caller, wire::ListMessage& message) {
   const ListTable& book = leader_->ledger().lists();
   bool knows_more = false;
+  const Instant now = env_.now();
+  for (const wire::ListResult& result : message.proposed().results()) {
+    book.prefetch(result.view());
+    placer_.value().prefetch(result.view());
+  }
   for (wire::ListResult& result : *message.mutable_proposed()->mutable_results()) {
-    knows_more |= result.follows() > book.chain(result.view()).last();
-    if (book.takes(result) && std::cmp_less(proposals_.results_size(), 4 * lists::kMaxViews)) {
-      placer_.value().take(message.judge(), result, env_.now());
-      tell_soon(result);
+    if (!book.takes(result)) {
+      knows_more |= result.follows() > book.chain(result.view()).last();
+    } else if (std::cmp_less(proposals_.results_size(), 4 * lists::kMaxViews)) {
+      placer_.value().take(message.judge(), result, now);
       proposals_.add_results()->Swap(&result);
     }
   }
@@ -55,7 +60,8 @@ void ListService::take(Caller& caller, wire::ListMessage& message) {
   log_soon();
 }
 
-/// A judge that had to wait for the commit would meanwhile work out the same results again.
+/// A judge that had to wait for the commit would meanwhile offer or work out the same results
+/// again.
 void ListService::tell_soon(const wire::ListResult& taken) {
   if (taken.version() < untold_.version()) return;
   if (taken.version() > untold_.version()) untold_.clear_views();
@@ -82,7 +88,12 @@ void ListService::log_soon() {
 void ListService::log_proposals() {
   logging_.reset();
   logged_at_ = env_.now();
-  next_proposal_ = leader_->propose(proposals_, next_proposal_);
+  const int end = leader_->propose(proposals_, next_proposal_);
+  for (; next_proposal_ < end; ++next_proposal_) {
+    const wire::ListResult& result = proposals_.results(next_proposal_);
+    if (leader_->ledger().lists().chain(result.view()).last() >= result.version())
+      tell_soon(result);
+  }
   next_proposal_ < proposals_.results_size() ? log_soon() : drop_proposals();
 }
 

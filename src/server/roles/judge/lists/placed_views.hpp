@@ -50,8 +50,11 @@ class PlacedViews {
  private:
   struct Draft {
     ListWorker::Draft made;
-    Instant due_at;
+    Instant due_at;  ///< For its first offer.
+    /// The rest is of its offers since the leader last changed, and of the last of them.
     int offers = 0;
+    std::optional<Instant> offered_at;
+    bool was_forwarded = false;
   };
 
   struct Open {
@@ -98,6 +101,8 @@ class PlacedViews {
   void drop(const std::string& name);
   std::optional<Version> steps_to_repeat(const View& view) const;
   void repeat_steps();
+  bool is_leader_silent() const;
+  bool is_due(const View& view, const Draft& draft) const;
   void offer(View& view);
   void offer_all();
   void send_offers();
@@ -114,9 +119,12 @@ class PlacedViews {
   wire::ListMessage offers_;
   std::size_t offered_bytes_ = 0;
   Handle offering_;
+  Handle offering_standbys_;
   std::uint64_t term_ = 0;
   Instant leader_heard_at_ = env_.now();
   Instant leader_near_at_ = env_.now();
+  /// When the last pulse that a leader has answered was sent.
+  Instant leader_read_until_;
   ListWorker small_;
   ListWorker large_;
   ListFollower results_;
