@@ -6,19 +6,17 @@
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <atomic>
-#include <cmath>
 #include <deque>
-#include <list>
 #include <random>
 #include <thread>
 
-#include "catalog/book_entry.hpp"
 #include "catalog/list_edit.hpp"
 #include "client/catalog_client.hpp"
 #include "client/list_follower.hpp"
 #include "client/log_follower.hpp"
 #include "cluster/cluster_file.hpp"
 #include "system/system_env.hpp"
+#include "trade_load.hpp"
 
 namespace comove {
 namespace {
@@ -34,7 +32,6 @@ struct Options {
   int publishers = 6;
   int books = 0;
   int trades = 0;
-  int batch = 10;
   int bystanders = 40;
   int seconds = 15;
 };
@@ -55,14 +52,6 @@ wire::CatalogEntry view_entry(int number) {
   wire::CatalogEntry entry;
   entry.set_key(lists::kViewPrefix + view_name(number));
   entry.set_value(list.SerializeAsString());
-  return entry;
-}
-
-wire::CatalogEntry book_entry(int number) {
-  wire::CatalogEntry entry;
-  entry.set_key(fmt::format("{}book-{}@a-desk-of-the-firm", risk::kBookPrefix, number));
-  entry.set_value(std::string(300, 'b'));
-  entry.set_attachment(std::string(100, 'p'));
   return entry;
 }
 
@@ -90,7 +79,8 @@ void create(Firm& firm) {
     }
   };
   put(firm.options.views, view_entry);
-  put(firm.options.books, book_entry);
+  put(firm.options.books, TradeLoad::book_entry);
+  put(2 * firm.options.books, TradeLoad::rule_entry);
   for (int view = 0; view < firm.options.views; ++view) {
     firm.definitions.push_back(lists::find_view(catalog.copy(), view_name(view)));
   }
@@ -222,63 +212,19 @@ class Publisher {
   ListFollower results_;
 };
 
-/// A publisher's books: it follows all, and makes and times its share of the batches of trades.
-/// Each is conditional on its books, and rewrites two of them, as folding would later.
+/// Makes a publisher's share of the trades, and times each change.
 class Trader {
  public:
   Trader(Env& env, Firm& firm, int rank, std::vector<double>& millis)
-      : env_(env),
-        firm_(firm),
-        millis_(millis),
-        random_(rank),
-        catalog_(env, firm.cluster, "trader",
-                 {risk::kBookPrefix, prefix_of(KeyKind::kTrades), lists::kViewPrefix}, {}),
-        due_at_(env.now()),
-        trading_(env.every(1ms, [this] { trade(); })) {}
+      : load_(env, firm.cluster,
+              {firm.options.books, firm.options.trades, rank, firm.options.publishers},
+              [&](Instant since, bool is_made) {
+                if (since < firm.measured_from) return;
+                millis.push_back(is_made ? (env.now() - since) / 1.0ms : 1e9);
+              }) {}
 
  private:
-  wire::CatalogChange draw_batch() {
-    const Options& options = firm_.options;
-    wire::CatalogChange change;
-    for (int trade = 0; trade < options.batch; ++trade) {
-      // The books' shares follow Zipf's law.
-      const double book = std::pow(options.books, std::uniform_real_distribution()(random_));
-      catalog_.copy().require_unchanged(change, book_entry(static_cast<int>(book) - 1).key());
-    }
-    const int folded = static_cast<int>(random_() % options.books);
-    *change.add_writes() = book_entry(folded);
-    *change.add_writes() = book_entry((folded + options.books / 2) % options.books);
-    wire::CatalogEntry& trades = *change.add_writes();
-    trades.set_key(fmt::format("{}{}", prefix_of(KeyKind::kTrades), random_() % 4096));
-    trades.set_value(std::string(std::size_t{40} * options.batch, 't'));
-    return change;
-  }
-
-  void trade() {
-    const Options& options = firm_.options;
-    if (!catalog_.has_copy()) due_at_ = env_.now();
-    while (options.trades > 0 && due_at_ < env_.now()) {
-      const double rate = 1.0 * options.trades / options.batch / options.publishers;
-      due_at_ += std::llround(1e9 * std::exponential_distribution(rate)(random_)) * 1ns;
-      const wire::CatalogChange change = draw_batch();
-      const auto slot = open_.emplace(open_.end());
-      *slot = catalog_.change(change, [this, slot, since = env_.now()](const auto& outcome) {
-        const bool is_decided = outcome.verdict() != wire::CatalogOutcome::UNKNOWN;
-        const double millis = is_decided ? (env_.now() - since) / 1.0ms : 1e9;
-        if (since > firm_.measured_from) millis_.push_back(millis);
-        open_.erase(slot);
-      });
-    }
-  }
-
-  Env& env_;
-  Firm& firm_;
-  std::vector<double>& millis_;
-  std::mt19937_64 random_;
-  CatalogClient catalog_;
-  std::list<Handle> open_;
-  Instant due_at_;
-  Handle trading_;
+  TradeLoad load_;
 };
 
 /// The nodes that follow parts of the catalog which no trade changes.
@@ -360,7 +306,6 @@ int main(int argc, char** argv) try {
   app.add_option("--publishers", options.publishers);
   app.add_option("--books", options.books);
   app.add_option("--trades", options.trades, "In a second")->needs("--books");
-  app.add_option("--batch", options.batch, "Trades in one change")->check(CLI::PositiveNumber);
   app.add_option("--bystanders", options.bystanders, "Followers of other parts of the catalog");
   app.add_option("--seconds", options.seconds);
   CLI11_PARSE(app, argc, argv);
