@@ -47,6 +47,12 @@ struct Archive::Request : std::enable_shared_from_this<Request> {
   bool over = false;
   std::size_t gateway = 0;
   std::size_t attempts = 0;
+  /// The gateways that have had their turn in this round.
+  std::set<std::size_t> asked;
+  /// Whether one has said that only the leader can give this page.
+  bool needs_leader = false;
+  /// Whether one has lacked any page. Then the gateway that had it is likely to have the next.
+  bool was_lacking = false;
   Duration waited{};  ///< Counted by our timers, so that our own pause does not use it up.
   Handle timer;
   /// The gateways whose logs start too late for this page, and the best of their answers.
@@ -308,7 +314,10 @@ void Archive::ask_for_page(Request& request) {
   std::erase_if(requests_, [](const auto& entry) { return entry.second.expired(); });
   request.query.set_id(next_id_++);
   requests_[request.query.id()] = request.weak_from_this();
+  if (request.gateway == leader_ && !request.was_lacking) request.gateway = preferred_;
   request.attempts = 0;
+  request.asked.clear();
+  request.needs_leader = false;
   request.waited = {};
   request.late.clear();
   request.answered.clear();
@@ -327,13 +336,33 @@ void Archive::ask(Request& request) {
   request.timer = env_.after(kAnswerWait, [this, &request] {
     request.waited += kAnswerWait;
     last_failure_ = "no answer";
-    preferred_ = (request.gateway + 1) % gateways_.size();
     move_on(request);
+    if (request.gateway != leader_) preferred_ = request.gateway;
   });
 }
 
+std::size_t Archive::next_gateway(Request& request) const {
+  const std::size_t size = gateways_.size();
+  request.asked.insert(request.gateway);
+  if (request.asked.size() == size) request.asked.clear();
+  if (request.needs_leader && leader_ && !request.asked.contains(*leader_)) return *leader_;
+  for (std::size_t step = 1; step <= size; ++step) {
+    const std::size_t rank = (request.gateway + step) % size;
+    if (rank != leader_ && !request.asked.contains(rank)) return rank;
+  }
+  return leader_.value();
+}
+
+void Archive::note_leader(const wire::Page& page) {
+  const std::size_t size = gateways_.size();
+  if (!page.has_leader() || page.leader() >= size) return;
+  leader_ = page.leader();
+  if (preferred_ != leader_ || size == 1) return;
+  preferred_ = (preferred_ + 1 + env_.entropy() % (size - 1)) % size;
+}
+
 void Archive::move_on(Request& request) {
-  request.gateway = (request.gateway + 1) % gateways_.size();
+  request.gateway = next_gateway(request);
   const Duration pause = ++request.attempts % gateways_.size() == 0 ? kRoundPause : 0s;
   request.waited += pause;
   request.timer = env_.after(pause, [this, &request] {
@@ -370,6 +399,7 @@ void Archive::move_on(Request& request) {
 }
 
 void Archive::receive(std::size_t gateway, wire::Page& page) {
+  note_leader(page);
   const auto found = requests_.find(page.id());
   const std::shared_ptr<Request> request =
       found == requests_.end() ? nullptr : found->second.lock();
@@ -378,7 +408,9 @@ void Archive::receive(std::size_t gateway, wire::Page& page) {
   if (page.starts_late_at() != 0) request->answered.insert(gateway);
   if (const auto resume = std::max(page.starts_late_at(), page.damage_ends()); resume != 0) {
     request->resumes[gateway] = resume;
+    request->was_lacking = true;
   }
+  request->needs_leader |= page.needs_leader();
   if (!page.error().empty()) {
     last_failure_ = request->reasons[gateway] = page.error();
     if (page.starts_late_at() != 0) request->is_overtaken = true;

@@ -18,7 +18,8 @@
 
 namespace comove {
 
-/// Reads the committed log, a page at a time, from any gateway that is up to date.
+/// Reads the committed log, a page at a time, from any gateway that is up to date. It asks the
+/// leader last, whose thread is the busiest, unless no other can answer.
 ///
 /// A query calls its item handler for each item in order, and then `done` once. If a gateway fails
 /// it goes on at another, and it fails itself when none has answered for `patience`. Dropping its
@@ -146,7 +147,9 @@ class Archive {
   Handle start_results(wire::Query query, Each<wire::Result> each, Done done);
   void ask_for_page(Request& request);
   void ask(Request& request);
+  std::size_t next_gateway(Request& request) const;
   void move_on(Request& request);
+  void note_leader(const wire::Page& page);
   void receive(std::size_t gateway, wire::Page& page);
   void decide(Request& request);
   void take(Request& request, wire::Page page);
@@ -161,6 +164,8 @@ class Archive {
   std::string history_;
   std::uint64_t changes_of_history_ = 0;
   std::size_t preferred_;
+  /// As the last page said that named one.
+  std::optional<std::size_t> leader_;
   wire::LogPlace kept_to_;
   bool waits_for_keepers_ = true;
   std::uint64_t next_id_ = 1;

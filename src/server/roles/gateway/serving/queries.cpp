@@ -562,8 +562,10 @@ Handle answer_query(const wire::Query& query, log::ReplicatedLog& log, const Led
   if (!status.disk_error.empty()) {
     return decline("a gateway cannot store: " + status.disk_error, reply);
   }
-  return decline(status.leader ? "the gateway does not lead" : "the gateways have no quorum",
-                 reply);
+  wire::Page page;
+  page.set_error(status.leader ? "the gateway does not lead" : "the gateways have no quorum");
+  page.set_needs_leader(true);
+  return reply_now(page, reply);
 }
 
 }  // namespace comove

@@ -78,6 +78,7 @@ void ReadService::query(Reader& reader, const wire::Query& query) {
       page.set_error("the gateway holds too many answers that have not been read");
     }
     page.set_id(id);
+    if (const std::optional<std::size_t> leader = log_.status().leader) page.set_leader(*leader);
     if (page.has_summary()) page.mutable_summary()->set_tuning(tuning_);
     if (page.has_summary() && doubt_) page.mutable_summary()->set_doubt(doubt_());
     wire::Message message;
