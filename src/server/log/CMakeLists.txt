@@ -1,1 +1,2 @@
-comove_library(log PUBLIC comove::runtime PRIVATE raft PkgConfig::xxhash PkgConfig::zstd)
+comove_library(log PUBLIC comove::runtime absl::flat_hash_map
+               PRIVATE raft PkgConfig::xxhash PkgConfig::zstd)

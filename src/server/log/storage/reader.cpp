@@ -45,14 +45,6 @@ Handle Reader::select(Selection selection, std::function<void(Found)> callback) 
 }
 
 Found Reader::select_cached(Selection selection) const {
-  // Keys rise and most questions are about the newest, so the start is sought from the end.
-  for (Index index = selection.last; !selection.stream.empty() && index > selection.first;
-       --index) {
-    const Entry& entry = store_.entry(index);
-    if (entry->stream() == selection.stream && entry->key() < selection.first_key) {
-      selection.first = index;
-    }
-  }
   Found found;
   std::size_t bytes = 0;
   for (; selection.first <= selection.last && bytes < selection.max_bytes; ++selection.first) {
@@ -62,6 +54,41 @@ Found Reader::select_cached(Selection selection) const {
     }
   }
   found.more = selection.first <= selection.last;
+  return found;
+}
+
+void Reader::index_cached() {
+  const Index base = store_.cache_base();
+  const Index last = cached_.last.index;
+  // It starts again once half of it is of entries that have left, and after the store's reset.
+  if (cached_.after > base || last <= base || last > store_.committed() ||
+      store_.position(last) != cached_.last || base - cached_.after > last - base) {
+    cached_ = {base, store_.position(base)};
+  }
+  for (Index index = cached_.last.index + 1; index <= store_.committed(); ++index) {
+    const std::string& stream = store_.entry(index)->stream();
+    if (!stream.empty()) cached_.indexes[stream].push_back(index);
+  }
+  cached_.last = store_.position(store_.committed());
+}
+
+Found Reader::select_cached_stream(const Selection& selection) {
+  index_cached();
+  Found found;
+  const auto stream = cached_.indexes.find(selection.stream);
+  if (stream == cached_.indexes.end()) return found;
+  // Keys rise with the index.
+  auto next = std::ranges::partition_point(stream->second, [&](Index index) {
+    return index < selection.first || store_.entry(index)->key() < selection.first_key;
+  });
+  for (std::size_t bytes = 0; next != stream->second.end() && *next <= selection.last; ++next) {
+    const Entry& entry = store_.entry(*next);
+    if (entry->key() > selection.last_key) break;
+    found.more = bytes >= selection.max_bytes;
+    if (found.more) break;
+    bytes += weight(*entry);
+    found.entries.push_back(entry);
+  }
   return found;
 }
 
@@ -182,7 +209,7 @@ void Reader::advance(const std::shared_ptr<Query>& query) {
   if (rest.first <= std::min(rest.last, store_.cache_base())) {
     return rest.max_bytes == 0 ? query->finish(true) : read_file(query);
   }
-  Found cached = select_cached(rest);
+  Found cached = rest.stream.empty() ? select_cached(rest) : select_cached_stream(rest);
   query->add(std::move(cached.entries));
   query->finish(cached.more);
 }

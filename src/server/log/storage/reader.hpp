@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cstddef>
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "log/storage/store.hpp"
 
@@ -34,7 +37,7 @@ class Reader {
   /// Skips entries that are no longer retained. Dropping the handle cancels the callback.
   [[nodiscard]] Handle select(Selection selection, std::function<void(Found)> callback);
 
-  /// Takes what it can of `selection` from memory, where it must start.
+  /// Takes what it can of `selection`, which names no stream, from memory, where it must start.
   Found select_cached(Selection selection) const;
 
   std::optional<std::int64_t> first_key(std::string_view stream) const;
@@ -52,6 +55,17 @@ class Reader {
 
  private:
   struct Query;
+  /// The indexes of each stream's committed entries after `after`, up to `last`.
+  struct CachedStreams {
+    Index after = 0;
+    Position last;
+    absl::flat_hash_map<std::string, std::vector<Index>> indexes;
+  };
+
+  /// Brings `cached_` up to date. Only reads do, so a replica that has none pays nothing.
+  void index_cached();
+  /// As select_cached(), for a stream's committed entries.
+  Found select_cached_stream(const Selection& selection);
 
   /// Whether the entry, if it is marked, can be had from the shelf and from nowhere else here.
   bool is_only_shelved(Index index) const;
@@ -67,6 +81,7 @@ class Reader {
   Env& env_;
   Store& store_;
   std::size_t waiting_ = 0;
+  CachedStreams cached_;
 };
 
 }  // namespace comove::log
