@@ -6,12 +6,14 @@
 
 #include "base/error.hpp"
 #include "roles/gateway/state/ledger.hpp"
+#include "wire/parts.hpp"
+#include "wire/varints.hpp"
 
 namespace comove {
 namespace {
 
 constexpr std::size_t kPageBytes = 1 << 20;
-/// The loop parses the wanted changes of one read without a pause.
+/// The loop copies the changes of one read without a pause.
 constexpr std::size_t kReadBytes = 1 << 20;
 /// Each read loads its segment's table, which costs as much as reading this many changes.
 constexpr std::uint64_t kNear = 32;
@@ -54,19 +56,19 @@ class EntryReader {
     const auto& revisions = query_.revisions();
     const auto own = std::ranges::equal_range(revisions, static_cast<std::uint64_t>(stored.key));
     if (own.empty()) return;
-    wire::Record record;
-    wire::CatalogChange change;
-    invariant(record.ParseFromString(stored.payload) && change.ParseFromString(record.catalog()),
-              "a change to the catalog parses");
     const auto keys = query_.keys().begin() + (own.begin() - revisions.begin());
     const auto keys_end = keys + std::ssize(own);
     wire::CatalogChange wanted;
-    for (wire::CatalogEntry& entry : *change.mutable_writes()) {
-      if (std::find(keys, keys_end, entry.key()) != keys_end) wanted.add_writes()->Swap(&entry);
-    }
     wanted.set_seen(stored.key - 1);
-    record.Clear();
+    wire::Record record;
     record.set_catalog(wanted.SerializeAsString());
+    constexpr int kWrites = wire::CatalogChange::kWritesFieldNumber;
+    std::string_view rest = wire::part_of(stored.payload, wire::Record::kCatalogFieldNumber);
+    while (const auto entry = wire::take_part(rest, kWrites)) {
+      const std::string_view key = wire::part_of(*entry, wire::CatalogEntry::kKeyFieldNumber);
+      if (std::find(keys, keys_end, key) == keys_end) continue;
+      wire::append_field(kWrites, *entry, *record.mutable_catalog());
+    }
     bytes_ += record.catalog().size();
     page_.add_records(record.SerializeAsString());
   }

@@ -5,34 +5,14 @@
 
 #include <cstdint>
 
-#include "base/error.hpp"
 #include "comove/record.pb.h"
+#include "wire/parts.hpp"
 
 namespace comove {
 namespace {
 
 using Format = google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;
-
-CodedInputStream stream_of(std::string_view bytes) {
-  return CodedInputStream(reinterpret_cast<const std::uint8_t*>(bytes.data()),
-                          static_cast<int>(bytes.size()));
-}
-
-/// Empty if the record has no such message.
-std::string_view part_of(std::string_view record, int field) {
-  CodedInputStream input = stream_of(record);
-  while (const std::uint32_t tag = input.ReadTag()) {
-    if (tag != Format::MakeTag(field, Format::WIRETYPE_LENGTH_DELIMITED)) {
-      invariant(Format::SkipField(&input, tag), "a stored record parses");
-      continue;
-    }
-    int size = 0;
-    invariant(input.ReadVarintSizeAsInt(&size) && input.Skip(size), "a stored record parses");
-    return record.substr(input.CurrentPosition() - size, size);
-  }
-  return {};
-}
 
 /// 0 unless that field comes next. The library writes fields in the order of their numbers.
 Version take_version(CodedInputStream& input, int field) {
@@ -44,9 +24,10 @@ Version take_version(CodedInputStream& input, int field) {
 }  // namespace
 
 StoredSeal::StoredSeal(std::string_view payload)
-    : step(part_of(payload, wire::Record::kSealFieldNumber)),
-      trail(part_of(payload, wire::Record::kTrailFieldNumber)) {
-  CodedInputStream input = stream_of(step);
+    : step(wire::part_of(payload, wire::Record::kSealFieldNumber)),
+      trail(wire::part_of(payload, wire::Record::kTrailFieldNumber)) {
+  CodedInputStream input(reinterpret_cast<const std::uint8_t*>(step.data()),
+                         static_cast<int>(step.size()));
   version = take_version(input, wire::Step::kVersionFieldNumber);
   previous = take_version(input, wire::Step::kPreviousFieldNumber);
 }
