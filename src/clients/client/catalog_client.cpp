@@ -11,6 +11,9 @@ namespace comove {
 namespace {
 
 constexpr Duration kRetryPeriod = 150ms;
+/// So long is given to news that continues the copy, to a follower's greeting, and to each piece.
+constexpr Duration kFetchWait = 500ms;
+constexpr std::size_t kMostNewsAhead = 64;
 
 }  // namespace
 
@@ -31,7 +34,8 @@ Dialer::Handlers CatalogClient::add_gateway(std::size_t rank) {
           [this, rank](wire::Message& message) { receive(rank, wire::catalog_message(message)); },
       .on_close =
           [this, gateway](std::string_view) {
-            if (std::exchange(*gateway, {}).log == 0 || !is_doubted_) return;
+            if (std::exchange(*gateway, {}).log == 0) return;
+            if (!is_doubted_) return fetch_if_lacking();
             // Its word may have kept the others' from being taken.
             for (std::size_t other = 0; other < gateways_.size(); ++other) {
               if (gateways_[other].log != 0) follow(other);
@@ -39,7 +43,7 @@ Dialer::Handlers CatalogClient::add_gateway(std::size_t rank) {
           }};
 }
 
-void CatalogClient::follow(std::size_t rank) {
+void CatalogClient::follow(std::size_t rank, bool if_small) {
   wire::CatalogMessage message;
   message.mutable_follow()->mutable_prefixes()->Add(prefixes_.begin(), prefixes_.end());
   message.mutable_follow()->set_wants_seals(on_seal_ != nullptr);
@@ -47,6 +51,7 @@ void CatalogClient::follow(std::size_t rank) {
   // A lone gateway may have lost its end since the last link, and given revisions anew.
   if (dialers_.keepers() == 1) is_doubted_ = true;
   if (!is_doubted_) {
+    message.mutable_follow()->set_if_small(if_small);
     message.mutable_follow()->set_log(log_);
     message.mutable_follow()->set_revision(copy_.revision());
   }
@@ -63,12 +68,18 @@ void CatalogClient::receive(std::size_t rank, wire::CatalogMessage message) {
   gateways_[rank].probe = std::max(gateways_[rank].probe, message.probe());
   auto& pieces = *gateways_[rank].pieces.mutable_entries();
   if (message.has_piece()) {
+    is_fetching_ = true;
     if (message.piece().is_whole()) pieces.Clear();
     for (auto& entry : *message.mutable_piece()->mutable_entries()) pieces.Add(std::move(entry));
   }
   if (message.update().has_pieces()) message.mutable_update()->mutable_entries()->Swap(&pieces);
   if (message.has_update()) receive(rank, message.update());
-  if (message.has_news()) receive(rank, message.news());
+  if (message.has_news()) receive(rank, *message.mutable_news());
+  take_news_in_reach();
+  const bool may_lack =
+      message.has_news() || (message.has_update() && !message.update().is_whole());
+  if (may_lack && is_lacking(gateways_[rank])) follow(rank);
+  fetch_if_lacking();
   settle();
 }
 
@@ -77,26 +88,46 @@ void CatalogClient::receive(std::size_t rank, const wire::CatalogUpdate& update)
   gateway.log = update.log();
   gateway.revision = update.revision();
   gateway.owes_greeting = false;
-  if (!update.is_whole()) {
-    if (is_lacking(gateway)) follow(rank);
-  } else if (can_take(update)) {
+  gateway.has_withheld = update.is_withheld();
+  gateway.leads = update.leads();
+  if (update.is_whole() && can_take(update)) {
     if (has_copy() && (is_doubted_ || log_ != update.log())) {
       ++rewinds_;
       sealed_ = {};
+      for (Gateway& each : gateways_) each.ahead.clear();
     }
     is_doubted_ = false;
+    fetch_timer_.reset();
+    is_fetching_ = false;
     log_ = update.log();
     take(update);
   }
 }
 
-void CatalogClient::receive(std::size_t rank, const wire::CatalogNews& news) {
+void CatalogClient::receive(std::size_t rank, wire::CatalogNews& news) {
   Gateway& gateway = gateways_[rank];
   gateway.log = news.log();
   gateway.revision = news.revision();
-  if (news.log() != log_ || is_doubted_ || news.after() > copy_.revision()) {
-    return is_lacking(gateway) ? follow(rank) : void();
+  if (gateway.ahead.size() == kMostNewsAhead) gateway.ahead.pop_front();
+  gateway.ahead.push_back(std::move(news));
+}
+
+void CatalogClient::take_news_in_reach() {
+  for (bool has_taken = !is_doubted_; std::exchange(has_taken, false);) {
+    for (Gateway& gateway : gateways_) {
+      std::deque<wire::CatalogNews>& ahead = gateway.ahead;
+      while (!ahead.empty() && ahead.front().log() != gateway.log) ahead.pop_front();
+      while (!ahead.empty() && gateway.log == log_ && ahead.front().after() <= copy_.revision()) {
+        const wire::CatalogNews news = std::move(ahead.front());
+        ahead.pop_front();
+        take(news);
+        has_taken = true;
+      }
+    }
   }
+}
+
+void CatalogClient::take(const wire::CatalogNews& news) {
   wire::CatalogUpdate update;
   for (int i = 0; i < news.revisions_size(); ++i) {
     if (news.revisions(i) <= copy_.revision()) continue;
@@ -124,8 +155,46 @@ void CatalogClient::take(const wire::CatalogUpdate& update) {
 
 /// Whether to ask that gateway for what the copy lacks.
 bool CatalogClient::is_lacking(const Gateway& gateway) const {
-  return gateway.log == log_ && !gateway.owes_greeting &&
-         (is_doubted_ || gateway.revision > copy_.revision());
+  if (gateway.owes_greeting) return false;
+  if (gateway.has_withheld) return is_doubted_;
+  return gateway.log == log_ && (is_doubted_ || gateway.revision > copy_.revision());
+}
+
+/// Of the gateways that have withheld more than the copy has.
+std::optional<std::size_t> CatalogClient::best_source() const {
+  std::optional<std::size_t> best;
+  for (std::size_t rank = 0; rank < gateways_.size(); ++rank) {
+    const Gateway& each = gateways_[rank];
+    if (!each.has_withheld || each.owes_greeting) continue;
+    if (each.log == log_ && each.revision <= copy_.revision()) continue;
+    if (!best || gateways_[*best].leads) best = rank;
+  }
+  return best;
+}
+
+void CatalogClient::fetch_if_lacking() {
+  const std::optional<std::size_t> source = best_source();
+  if (!source) return;
+  const auto continues_copy = [this](const Gateway& each) {
+    return has_copy() && each.log == log_ && each.revision <= copy_.revision();
+  };
+  const auto is_sending = [](const Gateway& each) {
+    return each.has_withheld && each.owes_greeting;
+  };
+  const Gateway& best = gateways_[*source];
+  if (!best.leads && std::ranges::none_of(gateways_, continues_copy) &&
+      std::ranges::none_of(gateways_, is_sending)) {
+    follow(*source, false);
+    is_fetching_ = true;
+  }
+  if (fetch_timer_) return;
+  fetch_timer_ = env_.after(kFetchWait, [this, log = best.log, revision = best.revision] {
+    fetch_timer_.reset();
+    const bool is_stuck =
+        !std::exchange(is_fetching_, false) && (log != log_ || copy_.revision() < revision);
+    if (const auto next = best_source(); next && is_stuck) follow(*next, false);
+    fetch_if_lacking();
+  });
 }
 
 /// Of a whole update.

@@ -18,7 +18,8 @@
 namespace comove {
 
 /// A node's copy of some of the catalog, and its way to change it. It needs the node token. It is
-/// linked to every gateway, and takes each update from whichever is first.
+/// linked to every gateway, and takes each update from whichever is first. A large copy it fetches
+/// from one follower, and only if no gateway's news continues the copy that it has.
 ///
 /// A change counts as made once most gateways have applied it, and confirm() hears from most of
 /// them. So a node that confirms has every change that any node had been told was made. The copy
@@ -65,7 +66,12 @@ class CatalogClient {
     std::uint64_t probe = 0;     ///< The newest that it has sent back.
     std::uint64_t log = 0;
     bool owes_greeting = false;
+    /// As in its last greeting.
+    bool has_withheld = false;
+    bool leads = false;
     wire::CatalogUpdate pieces;
+    /// The newest of its news that the copy has yet to reach.
+    std::deque<wire::CatalogNews> ahead;
   };
 
   /// A change, or else a confirmation.
@@ -81,12 +87,16 @@ class CatalogClient {
   };
 
   Dialer::Handlers add_gateway(std::size_t rank);
-  void follow(std::size_t rank);
+  void follow(std::size_t rank, bool if_small = true);
   void receive(std::size_t rank, wire::CatalogMessage message);
   void receive(std::size_t rank, const wire::CatalogUpdate& update);
-  void receive(std::size_t rank, const wire::CatalogNews& news);
+  void receive(std::size_t rank, wire::CatalogNews& news);
+  void take_news_in_reach();
+  void take(const wire::CatalogNews& news);
   void take(const wire::CatalogUpdate& update);
   bool is_lacking(const Gateway& gateway) const;
+  std::optional<std::size_t> best_source() const;
+  void fetch_if_lacking();
   bool can_take(const wire::CatalogUpdate& update) const;
   Handle start(Request request);
   void send(std::uint64_t serial, Request& request);
@@ -107,6 +117,10 @@ class CatalogClient {
   std::string history_;  ///< As GatewayDialers::history(), at the last message.
   /// The log may have lost its end, so only a whole update can be taken.
   bool is_doubted_ = false;
+  /// It runs from when a gateway has withheld what the copy lacks.
+  Handle fetch_timer_;
+  /// Whether a source has been asked, or a piece has come, since that began.
+  bool is_fetching_ = false;
   std::optional<Instant> confirmed_at_;
   std::uint64_t serial_ = 0;
   std::map<std::uint64_t, Request> requests_;

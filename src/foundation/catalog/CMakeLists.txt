@@ -1,2 +1,2 @@
 comove_library(catalog PUBLIC comove::wire absl::flat_hash_map Boost::headers
-               PRIVATE PkgConfig::xxhash PkgConfig::zstd)
+               PRIVATE absl::flat_hash_set PkgConfig::xxhash PkgConfig::zstd)

@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <utility>
 
+#include "wire/parts.hpp"
+
 namespace comove::risk {
 
 std::string replaced_key(std::string_view key) {
@@ -21,10 +23,12 @@ std::size_t room_to_grow(const std::string& value) {
   constexpr std::size_t kNumbersBytes = 76;
   // Its heading, and the version after which it began.
   constexpr std::size_t kBytesBesideAShare = 7;
-  wire::Book book;
-  book.ParseFromString(value);
-  std::size_t most = kMostChangedBytes + kEarlierBytes + kNumbersBytes + book.owner().size();
-  for (const std::string& share : book.shares()) most += share.size() + kBytesBesideAShare;
+  std::size_t most = kMostChangedBytes + kEarlierBytes + kNumbersBytes +
+                     wire::part_of(value, wire::Book::kOwnerFieldNumber).size();
+  std::string_view rest = value;
+  while (const auto share = wire::take_part(rest, wire::Book::kSharesFieldNumber)) {
+    most += share->size() + kBytesBesideAShare;
+  }
   return most - std::min(most, value.size());
 }
 

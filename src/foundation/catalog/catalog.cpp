@@ -1,6 +1,9 @@
 #include "catalog/catalog.hpp"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
+#include <memory>
 #include <numeric>
 #include <set>
 
@@ -8,6 +11,7 @@
 #include "catalog/active_format.hpp"
 #include "catalog/book_entry.hpp"
 #include "wire/format.hpp"
+#include "wire/varints.hpp"
 
 namespace comove {
 namespace {
@@ -17,8 +21,7 @@ std::size_t bytes_of(const wire::CatalogEntry& entry) {
   return entry.removed() ? 0 : entry.key().size() + entry.value().size() + kNumbersBytes;
 }
 
-std::size_t room_of(const wire::CatalogEntry& entry) {
-  const KeyRules* rules = rules_of(entry.key());
+std::size_t room_of(const KeyRules* rules) {
   return static_cast<std::size_t>(rules != nullptr ? rules->room : Room::kCluster);
 }
 
@@ -30,7 +33,10 @@ bool restores(const wire::CatalogChange& change) {
 }  // namespace
 
 bool starts_with_any(std::string_view key, std::span<const std::string> prefixes) {
-  return std::ranges::any_of(prefixes, [&](const auto& prefix) { return key.starts_with(prefix); });
+  return std::ranges::any_of(prefixes, [&](const std::string& prefix) {
+    // The first letters save most calls.
+    return prefix.empty() || (key.starts_with(prefix.front()) && key.starts_with(prefix));
+  });
 }
 
 bool Catalog::is_too_large(const wire::CatalogChange& change, std::uint32_t format) {
@@ -42,7 +48,7 @@ bool Catalog::is_too_large(const wire::CatalogChange& change, std::uint32_t form
 }
 
 void Catalog::validate(const wire::CatalogChange& change) {
-  std::set<std::string_view> keys;
+  absl::flat_hash_set<absl::string_view> keys(change.writes_size());
   for (const wire::CatalogEntry& entry : change.writes()) {
     const std::string& key = entry.key();
     if (key == kFormatKey) throw Error("only `comove upgrade finish` changes the format");
@@ -53,52 +59,94 @@ void Catalog::validate(const wire::CatalogChange& change) {
   }
 }
 
-wire::CatalogUpdate Catalog::apply(const wire::CatalogChange& change, Version sealed) {
-  wire::CatalogUpdate update;
-  update.set_revision(revision_ + 1);
-  for (const auto& [time_ns, key] : expiries_) {
-    if (time_ns > change.time_ns()) break;
-    wire::CatalogEntry& removal = *update.add_entries();
-    removal.set_key(key);
-    removal.set_removed(true);
+void Catalog::Effect::add(wire::CatalogEntry&& entry) {
+  std::string key = entry.key();
+  items_.push_back(std::make_shared<const Keyed>(std::move(key), std::move(entry)));
+}
+
+void Catalog::Effect::add_own(wire::CatalogEntry&& entry) {
+  entry.set_revision(outcome_.revision());
+  entry.set_written_ns(outcome_.time_ns());
+  entry.set_sealed(outcome_.sealed());
+  add(std::move(entry));
+}
+
+std::string Catalog::Effect::encode(std::span<const std::string> prefixes) const {
+  wire::CatalogUpdate heading;
+  heading.set_revision(revision());
+  std::string update;
+  std::string own;
+  for (const wire::CatalogEntry& entry : entries()) {
+    if (!starts_with_any(entry.key(), prefixes)) continue;
+    if (update.empty()) heading.SerializeToString(&update);
+    entry.SerializeToString(&own);
+    wire::append_field(wire::CatalogUpdate::kEntriesFieldNumber, own, update);
   }
-  wire::CatalogOutcome& outcome = *update.add_outcomes();
-  outcome.set_id(change.id());
-  outcome.set_revision(update.revision());
-  outcome.set_sealed(count(sealed));
-  outcome.set_time_ns(change.time_ns());
-  outcome.set_verdict(decide(change));
-  if (outcome.verdict() == wire::CatalogOutcome::MADE && !change.renews()) {
-    add_writes(change, update);
-  }
-  for (wire::CatalogEntry& entry : *update.mutable_entries()) {
-    entry.set_revision(update.revision());
-    entry.set_written_ns(change.time_ns());
-    entry.set_sealed(count(sealed));
-  }
-  if (change.renews()) add_renewals(change, update);
-  take_entries(update);
   return update;
 }
 
-void Catalog::add_writes(const wire::CatalogChange& change, wire::CatalogUpdate& update) const {
-  for (wire::CatalogEntry entry : change.writes()) {
-    const wire::CatalogEntry* former = find(entry.key());
-    if (former == nullptr) former = &wire::CatalogEntry::default_instance();
-    const bool attaches = !entry.attachment().empty();
-    entry.set_attached_in(attaches ? update.revision() : former->attached_in());
-    entry.set_attached_bytes(attaches ? entry.attachment().size() : former->attached_bytes());
-    entry.clear_attachment();
-    *update.add_entries() = std::move(entry);
+Catalog::Effect Catalog::effect_of(wire::CatalogChange change, Version sealed,
+                                   std::optional<wire::CatalogOutcome::Verdict> verdict) const {
+  Effect effect;
+  effect.items_.reserve(change.writes_size());
+  wire::CatalogOutcome& outcome = effect.outcome_;
+  outcome.set_id(change.id());
+  outcome.set_revision(revision_ + 1);
+  outcome.set_sealed(count(sealed));
+  outcome.set_time_ns(change.time_ns());
+  outcome.set_verdict(verdict ? *verdict : decide(change));
+  for (const auto& [key, entry] : expiries_) {
+    if (entry.expires_ns() > change.time_ns()) break;
+    wire::CatalogEntry removal;
+    removal.set_key(key);
+    removal.set_removed(true);
+    effect.add_own(std::move(removal));
+  }
+  if (change.renews()) {
+    add_renewals(change, effect);
+  } else if (outcome.verdict() == wire::CatalogOutcome::MADE) {
+    add_writes(change, effect);
+  }
+  return effect;
+}
+
+void Catalog::add_writes(wire::CatalogChange& change, Effect& effect) const {
+  for (wire::CatalogEntry& entry : *change.mutable_writes()) {
+    if (const std::size_t bytes = entry.attachment().size(); bytes > 0) {
+      entry.set_attached_in(effect.revision());
+      entry.set_attached_bytes(bytes);
+      // Clearing it would keep its memory.
+      const std::unique_ptr<std::string> attachment{entry.release_attachment()};
+    } else {
+      const wire::CatalogEntry* former = find(entry.key());
+      entry.set_attached_in(former != nullptr ? former->attached_in() : 0);
+      entry.set_attached_bytes(former != nullptr ? former->attached_bytes() : 0);
+    }
+    effect.add_own(std::move(entry));
   }
 }
 
-void Catalog::add_renewals(const wire::CatalogChange& change, wire::CatalogUpdate& update) const {
+void Catalog::add_renewals(const wire::CatalogChange& change, Effect& effect) const {
   for (const wire::CatalogEntry& renewed : change.writes()) {
-    const wire::CatalogEntry* entry = find(renewed.key());
-    if (entry == nullptr || entry->attached_in() != renewed.attached_in()) continue;
-    (*update.add_entries() = *entry).set_attached_in(update.revision());
+    const wire::CatalogEntry* present = find(renewed.key());
+    if (present == nullptr || present->attached_in() != renewed.attached_in()) continue;
+    wire::CatalogEntry entry = *present;
+    entry.set_attached_in(effect.revision());
+    effect.add(std::move(entry));
   }
+}
+
+void Catalog::take(const Effect& effect) {
+  invariant(effect.revision() == revision_ + 1, "a catalog takes each change once, and in order");
+  ++revision_;
+  for (const Entries::ItemPtr& item : effect.items_) write(item);
+  remember(effect.outcome());
+}
+
+Catalog::Effect Catalog::apply(wire::CatalogChange change, Version sealed) {
+  Effect effect = effect_of(std::move(change), sealed);
+  take(effect);
+  return effect;
 }
 
 wire::CatalogOutcome::Verdict Catalog::decide(const wire::CatalogChange& change) const {
@@ -117,7 +165,8 @@ Catalog::ByRoom Catalog::after(const wire::CatalogChange& change, ByRoom used,
                                std::size_t (*size_of)(const wire::CatalogEntry&)) const {
   for (const wire::CatalogEntry& entry : change.writes()) {
     const wire::CatalogEntry* former = find(entry.key());
-    used.at(room_of(entry)) += size_of(entry) - (former != nullptr ? size_of(*former) : 0);
+    used.at(room_of(rules_of(entry.key()))) +=
+        size_of(entry) - (former != nullptr ? size_of(*former) : 0);
   }
   return used;
 }
@@ -169,7 +218,12 @@ bool Catalog::holds(const wire::CatalogChange::Condition& condition) const {
 
 std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
   Entries former = update.is_whole() ? std::exchange(*this, {}).entries_ : Entries{};
-  take_entries(update);
+  revision_ = update.revision();
+  if (update.is_whole()) changed_in_.fill(revision_);
+  for (const wire::CatalogEntry& entry : update.entries()) {
+    write(std::make_shared<const Keyed>(entry.key(), entry));
+  }
+  for (const wire::CatalogOutcome& outcome : update.outcomes()) remember(outcome);
   std::vector<std::string> changed;
   for (const wire::CatalogEntry& entry : update.entries()) {
     const auto before = former.erase(entry.key());
@@ -182,63 +236,79 @@ std::vector<std::string> Catalog::take(const wire::CatalogUpdate& update) {
   return changed;
 }
 
-void Catalog::take_entries(const wire::CatalogUpdate& update) {
-  for (const wire::CatalogEntry& entry : update.entries()) write(entry);
-  for (const wire::CatalogOutcome& outcome : update.outcomes()) {
-    outcome_places_[outcome.id()] = dropped_outcomes_ + outcomes_.size();
-    outcomes_.push_back(outcome);
-  }
-  for (; outcomes_.size() > kOutcomes; outcomes_.pop_front(), ++dropped_outcomes_) {
-    const auto place = outcome_places_.find(outcomes_.front().id());
-    if (place->second == dropped_outcomes_) outcome_places_.erase(place);
-  }
-  revision_ = update.revision();
+void Catalog::remember(const wire::CatalogOutcome& outcome) {
+  outcome_places_[outcome.id()] = dropped_outcomes_ + outcomes_.size();
+  outcomes_.push_back(outcome);
+  if (outcomes_.size() <= kOutcomes) return;
+  const auto place = outcome_places_.find(outcomes_.front().id());
+  if (place->second == dropped_outcomes_) outcome_places_.erase(place);
+  outcomes_.pop_front();
+  ++dropped_outcomes_;
 }
 
-void Catalog::write(const wire::CatalogEntry& entry) {
-  const std::string& key = entry.key();
-  const std::size_t room = room_of(entry);
+void Catalog::write(const Entries::ItemPtr& item) {
+  const auto& [key, entry] = *item;
+  const Entries::ItemPtr replaced = entry.removed() ? entries_.erase(key) : entries_.share(item);
+  if (entry.removed() && !replaced) return;
+  const KeyRules* rules = rules_of(key);
+  if (rules != nullptr) changed_in_.at(static_cast<std::size_t>(rules->kind)) = revision_;
+  const std::size_t room = room_of(rules);
   const bool is_trades = static_cast<Room>(room) == Room::kTrades;
-  if (const auto replaced = entry.removed() ? entries_.erase(key) : entries_.put({key, entry})) {
+  const std::uint64_t was_attached_in = replaced ? replaced->second.attached_in() : 0;
+  if (const std::uint64_t now = entry.removed() ? 0 : entry.attached_in(); now != was_attached_in) {
+    if (was_attached_in != 0) attached_.erase(std::pair{was_attached_in, key});
+    if (now != 0) attached_.put({now, key});
+  }
+  if (replaced) {
     const wire::CatalogEntry& former = replaced->second;
     bytes_.at(room) -= bytes_of(former);
     charged_.at(room) -= charge_of(former);
-    if (is_trades) trades_.erase(std::pair{former.revision(), key});
-    if (former.expires_ns() != 0) expiries_.erase(std::pair{former.expires_ns(), key});
-    if (former.attached_in() != 0) attached_.erase(std::pair{former.attached_in(), key});
     attached_bytes_ -= former.attached_bytes();
+    if (is_trades) trades_.erase(ByRevision{}(*replaced));
+    if (former.expires_ns() != 0) expiries_.erase(ByExpiry{}(*replaced));
   }
   if (entry.removed()) return;
-  if (entry.expires_ns() != 0) expiries_.put({entry.expires_ns(), key});
-  if (entry.attached_in() != 0) attached_.put({entry.attached_in(), key});
-  attached_bytes_ += entry.attached_bytes();
-  if (is_trades) trades_.put({entry.revision(), key});
   bytes_.at(room) += bytes_of(entry);
   charged_.at(room) += charge_of(entry);
+  attached_bytes_ += entry.attached_bytes();
+  if (is_trades) trades_.share(item);
+  if (entry.expires_ns() != 0) expiries_.share(item);
 }
 
 wire::CatalogUpdate Catalog::whole(std::span<const std::string> prefixes) const {
   wire::CatalogUpdate update;
   update.set_revision(revision_);
   update.set_is_whole(true);
-  add_entries(prefixes, {}, SIZE_MAX, update);
+  add_entries(entries_, prefixes, {}, SIZE_MAX, update);
   update.mutable_outcomes()->Add(outcomes_.begin(), outcomes_.end());
   return update;
 }
 
-bool Catalog::add_entries(std::span<const std::string> prefixes, std::string_view after,
-                          std::size_t most_bytes, wire::CatalogUpdate& update) const {
+bool Catalog::add_entries(const Entries& entries, std::span<const std::string> prefixes,
+                          std::string_view after, std::size_t most_bytes,
+                          wire::CatalogUpdate& update) {
   const std::set<std::string_view> sorted(prefixes.begin(), prefixes.end());
   std::size_t bytes = 0;
   for (const std::string_view prefix : sorted) {
-    auto it = prefix > after ? entries_.lower_bound(prefix) : entries_.upper_bound(after);
-    for (; it != entries_.end() && it->first.starts_with(prefix); ++it) {
+    auto it = prefix > after ? entries.lower_bound(prefix) : entries.upper_bound(after);
+    for (; it != entries.end() && it->first.starts_with(prefix); ++it) {
       if (bytes >= most_bytes) return false;
       bytes += bytes_of(*update.add_entries() = it->second);
       after = it->first;
     }
   }
   return true;
+}
+
+bool Catalog::has_more_than(std::size_t bytes, std::span<const std::string> prefixes) const {
+  std::size_t found = 0;
+  for (const std::string& prefix : prefixes) {
+    for (const auto& [key, entry] : starting_with(prefix)) {
+      found += bytes_of(entry);
+      if (found > bytes) return true;
+    }
+  }
+  return false;
 }
 
 const wire::CatalogEntry* Catalog::find(std::string_view key) const {

@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <deque>
+#include <optional>
 #include <ranges>
 #include <span>
 #include <string>
@@ -29,10 +30,41 @@ class Catalog {
   struct KeyOf {
     std::string_view operator()(const Keyed& each) const { return each.first; }
   };
+  struct ByExpiry {
+    std::pair<std::int64_t, std::string_view> operator()(const Keyed& each) const {
+      return {each.second.expires_ns(), each.first};
+    }
+  };
+  struct ByRevision {
+    std::pair<std::uint64_t, std::string_view> operator()(const Keyed& each) const {
+      return {each.second.revision(), each.first};
+    }
+  };
 
  public:
   using Entries = SharedSet<Keyed, KeyOf>;
   using Attached = SharedSet<std::pair<std::uint64_t, std::string>>;
+
+  /// What a logged change does. The catalogs that take it share its entries.
+  class Effect {
+   public:
+    const wire::CatalogOutcome& outcome() const { return outcome_; }
+    std::uint64_t revision() const { return outcome_.revision(); }
+    /// Those that it writes or removes, in order.
+    auto entries() const { return std::views::transform(items_, &Effect::entry_in); }
+    /// A CatalogUpdate with the entries that start with one of these. Empty if there are none.
+    std::string encode(std::span<const std::string> prefixes) const;
+
+   private:
+    friend Catalog;
+    static const wire::CatalogEntry& entry_in(const Entries::ItemPtr& item) { return item->second; }
+    void add(wire::CatalogEntry&& entry);
+    /// The same, as one that this change has written.
+    void add_own(wire::CatalogEntry&& entry);
+
+    wire::CatalogOutcome outcome_;
+    std::vector<Entries::ItemPtr> items_;
+  };
 
   static constexpr std::size_t kMaxKeyBytes = 256;
   static constexpr std::size_t kMaxChangeBytes = 2 << 20;
@@ -60,8 +92,14 @@ class Catalog {
   /// Makes the change conditional on that key being as it is here.
   void require_unchanged(wire::CatalogChange& change, const std::string& key) const;
 
-  /// Decides a logged change, and returns its effect. `sealed` is the log's newest version.
-  wire::CatalogUpdate apply(const wire::CatalogChange& change, Version sealed);
+  /// Of a change that comes next in the log, whose newest version is `sealed`. `verdict` is what
+  /// decide() gives, if that is known.
+  Effect effect_of(wire::CatalogChange change, Version sealed,
+                   std::optional<wire::CatalogOutcome::Verdict> verdict = {}) const;
+  /// Takes one that a catalog in this very state has worked out.
+  void take(const Effect& effect);
+  /// Does both.
+  Effect apply(wire::CatalogChange change, Version sealed);
 
   /// Takes the next update that concerns it, or a whole one. Returns the keys that it changed.
   std::vector<std::string> take(const wire::CatalogUpdate& update);
@@ -70,10 +108,18 @@ class Catalog {
   wire::CatalogUpdate whole(std::span<const std::string> prefixes) const;
   /// Adds such entries that follow the key `after`, until they have so many bytes. Returns whether
   /// that was all.
-  bool add_entries(std::span<const std::string> prefixes, std::string_view after,
-                   std::size_t most_bytes, wire::CatalogUpdate& update) const;
+  static bool add_entries(const Entries& entries, std::span<const std::string> prefixes,
+                          std::string_view after, std::size_t most_bytes,
+                          wire::CatalogUpdate& update);
+  /// Whether such entries have more than so many bytes.
+  bool has_more_than(std::size_t bytes, std::span<const std::string> prefixes) const;
 
   std::uint64_t revision() const { return revision_; }
+  const Entries& entries() const { return entries_; }
+  /// No entry of that kind has been written or removed after this revision.
+  std::uint64_t changed_in(KeyKind kind) const {
+    return changed_in_.at(static_cast<std::size_t>(kind));
+  }
   /// Null if there is none. An entry may be there after its `expires_ns`.
   const wire::CatalogEntry* find(std::string_view key) const;
   /// What a restore holds of that entry, or null. It lapses once the entry is written without it.
@@ -89,8 +135,11 @@ class Catalog {
   std::size_t charged_to(Room room) const { return charged_.at(static_cast<std::size_t>(room)); }
   /// The same for one entry. A book has room set aside for all that its trades can add.
   static std::size_t charge_of(const wire::CatalogEntry& entry);
-  /// The revision and key of each entry that holds trades.
-  const auto& trades() const { return trades_; }
+  /// The pairs of key and entry that hold the trades after that revision, oldest first.
+  auto trades_after(std::uint64_t revision) const {
+    const std::pair<std::uint64_t, std::string_view> first{revision + 1, {}};
+    return std::ranges::subrange(trades_.lower_bound(first), trades_.end());
+  }
   /// Null unless the change with that id is among the recent ones.
   const wire::CatalogOutcome* outcome_of(std::uint64_t id) const;
 
@@ -102,17 +151,18 @@ class Catalog {
                std::size_t (*size_of)(const wire::CatalogEntry&)) const;
   bool had_room_in_format_7(const wire::CatalogChange& change) const;
   bool holds(const wire::CatalogChange::Condition& condition) const;
-  void add_writes(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
-  void add_renewals(const wire::CatalogChange& change, wire::CatalogUpdate& update) const;
-  void write(const wire::CatalogEntry& entry);
-  void take_entries(const wire::CatalogUpdate& update);
+  void add_writes(wire::CatalogChange& change, Effect& effect) const;
+  void add_renewals(const wire::CatalogChange& change, Effect& effect) const;
+  void write(const Entries::ItemPtr& item);
+  void remember(const wire::CatalogOutcome& outcome);
 
   std::uint64_t revision_ = 0;
   Entries entries_;
-  /// The time and key of each entry that expires.
-  SharedSet<std::pair<std::int64_t, std::string>> expiries_;
+  /// The entries that expire.
+  SharedSet<Keyed, ByExpiry> expiries_;
   Attached attached_;
-  SharedSet<std::pair<std::uint64_t, std::string>> trades_;
+  SharedSet<Keyed, ByRevision> trades_;
+  std::array<std::uint64_t, kKeyKinds> changed_in_{};
   ByRoom bytes_{};
   ByRoom charged_{};
   std::size_t attached_bytes_ = 0;

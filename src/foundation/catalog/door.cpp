@@ -24,7 +24,8 @@ bool has_room(const wire::CatalogChange& change, const Catalog& catalog, std::si
 
 }  // namespace
 
-void admit(wire::CatalogChange& change, const Catalog& catalog, std::size_t weight) {
+wire::CatalogOutcome::Verdict admit(wire::CatalogChange& change, const Catalog& catalog,
+                                    std::size_t weight) {
   using Outcome = wire::CatalogOutcome;
   const bool states_room = active_format(catalog) >= wire::kFormat8;
   change.clear_found_no_room();
@@ -35,7 +36,7 @@ void admit(wire::CatalogChange& change, const Catalog& catalog, std::size_t weig
   if (verdict == Outcome::MADE && states_room && !has_room(change, catalog, weight)) {
     verdict = Outcome::FULL;
   }
-  if (verdict == Outcome::MADE) return;
+  if (verdict == Outcome::MADE) return verdict;
 
   auto& writes = *change.mutable_writes();
   change.clear_conditions();
@@ -44,11 +45,12 @@ void admit(wire::CatalogChange& change, const Catalog& catalog, std::size_t weig
     const auto is_audit = [](const auto& entry) { return entry.key().starts_with(kAuditPrefix); };
     writes.erase(std::remove_if(writes.begin(), writes.end(), is_audit), writes.end());
     for (wire::CatalogEntry& entry : writes) entry.clear_attachment();
-    return;
+    return verdict;
   }
   writes.Clear();
   change.set_found_no_room(verdict == Outcome::FULL);
   if (verdict == Outcome::CONFLICT) change.add_conditions()->set_revision(1);  // No key is empty.
+  return verdict;
 }
 
 }  // namespace comove

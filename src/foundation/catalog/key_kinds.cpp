@@ -75,6 +75,7 @@ std::span<const KeyRules> key_rules() { return kTable; }
 
 const KeyRules* rules_of(std::string_view key) {
   const auto* found = std::ranges::find_if(kTable, [&](const KeyRules& rules) {
+    if (!key.starts_with(rules.prefix.front())) return false;
     return rules.prefix.ends_with('/') ? key.starts_with(rules.prefix) : key == rules.prefix;
   });
   return found != kTable.end() ? found : nullptr;

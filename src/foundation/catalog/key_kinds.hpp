@@ -47,6 +47,7 @@ enum class KeyKind : std::uint8_t {
   kFactors,
   kRestored,
 };
+inline constexpr std::size_t kKeyKinds = static_cast<std::size_t>(KeyKind::kRestored) + 1;
 
 /// What a restored log does with an entry before it shows the catalog to anyone. It cannot know
 /// what was ended after its backup, or whether it is a drill beside the original.

@@ -180,7 +180,7 @@ TEST(Archive, HasRoomInAFullCatalog) {
   filling.add_writes()->set_key("book/k");
   filling.mutable_writes(0)->set_value(std::string(Catalog::kMaxBytes - 100, 'x'));
   for (const auto& change : {filling, change_of_archive(catalog, std::string(200, 'x'))}) {
-    EXPECT_EQ(catalog.apply(change, {}).outcomes(0).verdict(), wire::CatalogOutcome::MADE);
+    EXPECT_EQ(catalog.apply(change, {}).outcome().verdict(), wire::CatalogOutcome::MADE);
   }
 }
 

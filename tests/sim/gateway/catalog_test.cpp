@@ -410,7 +410,7 @@ TEST(Catalog, ExpiresEntriesAndKeepsToTheBoundOfFormat7) {
   int made = 0;
   for (int i = 0; i < 60; ++i) {
     large.mutable_writes(0)->set_key(fmt::format("book/{}", i));
-    made += catalog.apply(large, {}).outcomes(0).verdict() == Outcome::MADE;
+    made += catalog.apply(large, {}).outcome().verdict() == Outcome::MADE;
   }
   EXPECT_EQ(made, 47);
   EXPECT_EQ(std::ranges::distance(catalog.starting_with("book/")), 47);
@@ -467,7 +467,7 @@ TEST(Catalog, HoldsLeaveRoomForFences) {
   const auto make = [&](const std::string& key) {
     wire::CatalogChange change = write(key, "");
     admit(change, catalog, 1024);
-    return catalog.apply(change, {}).outcomes(0).verdict();
+    return catalog.apply(change, {}).outcome().verdict();
   };
   for (int book = 0; book < 1000; ++book) make(fmt::format("fence/hold/{}", book));
   EXPECT_EQ(make("fence/hold/more"), Outcome::FULL);

@@ -235,7 +235,7 @@ TEST(Folds, HaveRoomHoweverFullTheRoomOfBooksIs) {
   const auto make = [&](wire::CatalogChange change) {
     change.set_seen(catalog.revision());
     admit(change, catalog, 4096);
-    return catalog.apply(change, to_version(1'773'153'301)).outcomes(0).verdict() == Outcome::MADE;
+    return catalog.apply(change, to_version(1'773'153'301)).outcome().verdict() == Outcome::MADE;
   };
   wire::CatalogChange format;
   format.add_writes()->set_key("format/active");

@@ -33,7 +33,7 @@ struct Firm {
   bool make(wire::CatalogChange change) {
     change.set_seen(catalog.revision());
     change.set_time_ns(count(now));
-    return catalog.apply(change, {}).outcomes(0).verdict() == wire::CatalogOutcome::MADE;
+    return catalog.apply(change, {}).outcome().verdict() == wire::CatalogOutcome::MADE;
   }
 
   /// The limit that refuses it, "invalid", or "made".

@@ -222,9 +222,9 @@ class FakeLog final : public Role {
     wire::CatalogNews& news = *message.mutable_news();
     news.set_log(1);
     news.set_after(catalog_.revision());
-    wire::CatalogUpdate update = catalog_.apply(change, {});
-    news.mutable_outcomes()->Swap(update.mutable_outcomes());
-    news.add_updates(update.SerializeAsString());
+    const Catalog::Effect update = catalog_.apply(change, {});
+    *news.add_outcomes() = update.outcome();
+    news.add_updates(update.encode(std::vector<std::string>{""}));
     news.add_revisions(update.revision());
     news.set_revision(update.revision());
     if (withholds_changes) return;

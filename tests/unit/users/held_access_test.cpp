@@ -40,7 +40,7 @@ struct HeldToken : testing::Test {
   }
 
   bool make(const wire::CatalogChange& change) {
-    return catalog.apply(change, {}).outcomes(0).verdict() == wire::CatalogOutcome::MADE;
+    return catalog.apply(change, {}).outcome().verdict() == wire::CatalogOutcome::MADE;
   }
 
   Catalog catalog;
@@ -95,7 +95,7 @@ struct Restored : testing::Test {
 
   void make(const wire::CatalogChange& change) {
     Catalog::validate(change);
-    ASSERT_EQ(catalog.apply(change, {}).outcomes(0).verdict(), wire::CatalogOutcome::MADE);
+    ASSERT_EQ(catalog.apply(change, {}).outcome().verdict(), wire::CatalogOutcome::MADE);
   }
 
   void hold(Spared spared = {}) {

@@ -120,7 +120,7 @@ void ListTable::read_formers(const std::string& view, const Catalog& catalog) {
   if (formers_[view].empty()) formers_.erase(view);
 }
 
-void ListTable::add(const wire::CatalogUpdate& update, const Catalog& catalog) {
+void ListTable::add(const Catalog::Effect& update, const Catalog& catalog) {
   static const std::array<std::string, 3> kPrefixes{lists::kViewPrefix, lists::kPlacePrefix,
                                                     lists::kJudgePrefix};
   for (const wire::CatalogEntry& entry : update.entries()) {

@@ -50,7 +50,7 @@ class ListTable {
   std::string save() const;
 
   /// The catalog has taken the update.
-  void add(const wire::CatalogUpdate& update, const Catalog& catalog);
+  void add(const Catalog::Effect& update, const Catalog& catalog);
   void add(const wire::Step& step);
   void add_batch(const std::string& serialized);
   void add_past_definition() { ++key_; }

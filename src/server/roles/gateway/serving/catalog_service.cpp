@@ -12,23 +12,17 @@ namespace {
 /// Callers repeat their changes meanwhile, and a new link finds whoever leads by then.
 constexpr Duration kLinkLife = 2s;
 constexpr std::size_t kNewsBytes = 1 << 20;
-constexpr Duration kPiecePeriod = 1ms;
 constexpr std::size_t kMostUnreadPieces = 8;
-
-std::string part_of(const wire::CatalogUpdate& update, std::span<const std::string> prefixes) {
-  wire::CatalogUpdate part;
-  for (const wire::CatalogEntry& entry : update.entries()) {
-    if (starts_with_any(entry.key(), prefixes)) *part.add_entries() = entry;
-  }
-  if (!part.entries().empty()) part.set_revision(update.revision());
-  return part.SerializeAsString();
-}
 
 }  // namespace
 
 CatalogService::CatalogService(Env& env, const log::ReplicatedLog& log, const Catalog& committed,
-                               Handlers handlers)
-    : env_(env), log_(log), committed_(committed), handlers_(std::move(handlers)) {}
+                               std::size_t weight, Handlers handlers)
+    : env_(env),
+      log_(log),
+      committed_(committed),
+      piece_bytes_(kPieceBytes / weight),
+      handlers_(std::move(handlers)) {}
 
 void CatalogService::accept(std::unique_ptr<Link>&& link) {
   const auto caller = callers_.insert(callers_.end(), {std::move(link)});
@@ -42,7 +36,7 @@ void CatalogService::accept(std::unique_ptr<Link>&& link) {
   });
 }
 
-void CatalogService::receive(Caller& caller, const wire::CatalogMessage& message) {
+void CatalogService::receive(Caller& caller, wire::CatalogMessage message) {
   if (message.has_follow()) {
     follow(caller, message.follow());
   } else if (message.has_change()) {
@@ -65,18 +59,17 @@ void CatalogService::follow(Caller& caller, const wire::CatalogFollow& request) 
   caller.greeted = false;
   caller.transfer.reset();
   caller.takes_pieces = request.takes_pieces();
+  caller.can_choose |= request.if_small();
   caller.wants_seals = request.wants_seals();
   greet(caller);
 }
 
-void CatalogService::take(Caller& caller, const wire::CatalogMessage& message) {
-  const wire::CatalogChange& change = message.change();
+void CatalogService::take(Caller& caller, wire::CatalogMessage& message) {
+  wire::CatalogChange& change = *message.mutable_change();
   Catalog::validate(change);
   if (Catalog::is_too_large(change, wire::kFormat8)) throw Error("this change is too large");
   if (const wire::CatalogOutcome* outcome = committed_.outcome_of(change.id())) {
-    if (!caller.greeted) return;
-    *caller.untold.add_outcomes() = *outcome;
-    return tell_by(env_.now());
+    return tell_soon(caller, *outcome);
   }
   // Some are never logged. The caller repeats those that it still waits for.
   if (caller.awaited.size() == Catalog::kOutcomes) caller.awaited.clear();
@@ -95,27 +88,33 @@ void CatalogService::forward(const wire::CatalogChange& change) {
   leader_->send(wire::encode(message));
 }
 
-void CatalogService::publish(const wire::CatalogUpdate& update) {
+void CatalogService::publish(const Catalog::Effect& effect) {
   for (const Caller& caller : callers_) {
     if (caller.audience) caller.audience->part.reset();
   }
-  const wire::CatalogOutcome& outcome = update.outcomes(0);
+  const wire::CatalogOutcome& outcome = effect.outcome();
   for (Caller& caller : callers_) {
-    const bool is_own = !caller.awaited.empty() && caller.awaited.erase(outcome.id()) > 0;
-    if (!caller.greeted) continue;
-    if (is_own) {
-      *caller.untold.add_outcomes() = outcome;
-      tell_by(env_.now());
+    if (!caller.awaited.empty() && caller.awaited.erase(outcome.id()) > 0) {
+      tell_soon(caller, outcome);
     }
+    if (!caller.greeted) continue;
     std::optional<std::string>& part = caller.audience->part;
-    if (!part) part = part_of(update, caller.audience->prefixes);
+    if (!part) part = effect.encode(caller.audience->prefixes);
     if (part->empty()) continue;
     caller.untold.add_updates(*part);
-    caller.untold.add_revisions(update.revision());
+    caller.untold.add_revisions(effect.revision());
     caller.untold_bytes += part->size();
     caller.untold_bytes > kNewsBytes ? tell(caller)
-                                     : tell_by(caller.told_entries_at + kEntriesPeriod);
+                                     : tell_by(caller.told_entries_at + rest_ * kEntriesPeriod);
   }
+}
+
+/// One that has yet to be greeted is told after that.
+void CatalogService::tell_soon(Caller& caller, const wire::CatalogOutcome& outcome) {
+  auto& outcomes = *caller.untold.mutable_outcomes();
+  if (std::cmp_equal(outcomes.size(), Catalog::kOutcomes)) outcomes.Clear();  // It asks again.
+  *outcomes.Add() = outcome;
+  tell_by(env_.now());
 }
 
 void CatalogService::tell_by(Instant time) {
@@ -133,8 +132,8 @@ void CatalogService::tell_those_due() {
   for (Caller& caller : callers_) {
     if (!caller.greeted || caller.transfer) continue;
     const bool has_entries = caller.untold_bytes > 0;
-    const Instant due =
-        has_entries ? caller.told_entries_at + kEntriesPeriod : caller.told_at + kRevisionPeriod;
+    const Instant due = has_entries ? caller.told_entries_at + rest_ * kEntriesPeriod
+                                    : caller.told_at + rest_ * kRevisionPeriod;
     if (due <= now || !caller.untold.outcomes().empty() || lacks_seal(caller)) {
       tell(caller);
     } else if (has_entries) {
@@ -174,16 +173,25 @@ void CatalogService::tell(Caller& caller) {
 }
 
 void CatalogService::restart() {
-  for (Caller& caller : callers_) fall_behind(caller);
+  for (Caller& caller : callers_) {
+    fall_behind(caller);
+    caller.untold.clear_outcomes();
+  }
 }
 
 void CatalogService::fall_behind(Caller& caller) {
   caller.transfer.reset();
-  if (std::exchange(caller.greeted, false)) caller.waiting.emplace();
+  if (std::exchange(caller.greeted, false))
+    caller.waiting.emplace().set_if_small(caller.can_choose);
 }
 
 void CatalogService::tick() {
-  for (Caller& caller : callers_) greet(caller);
+  const log::Status log = log_.status();
+  rest_ = log.leading && log.voters.size() > 1 ? kLeadersRest : 1;
+  for (Caller& caller : callers_) {
+    greet(caller);
+    encode_piece(caller);
+  }
   tell_those_due();
 }
 
@@ -194,12 +202,15 @@ void CatalogService::greet(Caller& caller) {
   const std::vector<std::string>& prefixes = caller.audience->prefixes;
   if (caller.waiting->log() != log_.identity() ||
       caller.waiting->revision() < committed_.revision()) {
-    wire::CatalogUpdate first;
-    if (caller.takes_pieces && !committed_.add_entries(prefixes, {}, kPieceBytes, first)) {
-      caller.transfer.emplace(Transfer{committed_});
-      send_pieces_soon();
+    if (!caller.takes_pieces || !committed_.has_more_than(piece_bytes_, prefixes)) {
+      update.set_is_whole(true);
+      Catalog::add_entries(committed_.entries(), prefixes, {}, SIZE_MAX, update);
+    } else if (caller.waiting->if_small()) {
+      update.set_is_withheld(true);
+      update.set_leads(log_.status().leading);
     } else {
-      update = committed_.whole(prefixes);
+      caller.transfer = std::make_shared<Transfer>(
+          Transfer{committed_.entries(), prefixes, committed_.revision()});
     }
   }
   update.set_revision(committed_.revision());
@@ -208,40 +219,50 @@ void CatalogService::greet(Caller& caller) {
   caller.waiting.reset();
   caller.greeted = true;
   caller.told_sealed = {};
-  caller.untold = {};
+  caller.untold.clear_updates();
+  caller.untold.clear_revisions();
   caller.untold.set_after(committed_.revision());
   caller.untold_bytes = 0;
+  encode_piece(caller);
 }
 
-void CatalogService::send_pieces_soon() {
-  if (transferring_) return;
-  transferring_ = env_.after(kPiecePeriod, [this] {
-    transferring_.reset();
-    for (Caller& caller : callers_) {
-      send_piece(caller);
-      if (caller.transfer) send_pieces_soon();
-    }
-  });
-}
-
-void CatalogService::send_piece(Caller& caller) {
-  if (!caller.transfer || caller.link->backlog_bytes() > kMostUnreadPieces * kPieceBytes) return;
-  auto& [catalog, last_key] = *caller.transfer;
+void CatalogService::Transfer::encode(std::size_t bytes) {
   wire::CatalogMessage message;
-  wire::CatalogUpdate& piece = *message.mutable_piece();
-  piece.set_is_whole(last_key.empty());
-  const bool is_last = catalog.add_entries(caller.audience->prefixes, last_key, kPieceBytes, piece);
-  caller.link->send(wire::encode(message));
-  if (!is_last) {
-    last_key = piece.entries().rbegin()->key();
+  wire::CatalogUpdate& part = *message.mutable_piece();
+  part.set_is_whole(last_key.empty());
+  is_last = Catalog::add_entries(entries, prefixes, last_key, bytes, part);
+  if (!is_last) last_key = part.entries().rbegin()->key();
+  piece = wire::encode(message);
+}
+
+void CatalogService::encode_piece(Caller& caller) {
+  const std::shared_ptr<Transfer> transfer = caller.transfer;
+  if (!transfer || transfer->is_encoding ||
+      caller.link->backlog_bytes() > kMostUnreadPieces * kPieceBytes) {
     return;
   }
-  wire::CatalogUpdate& update = *message.mutable_update() = catalog.whole({});
+  if (!lane_) lane_ = env_.make_lane("catalog");
+  transfer->is_encoding = true;
+  // Only this thread may destroy its entries.
+  lane_->post([own = transfer.get(), bytes = piece_bytes_] { own->encode(bytes); },
+              [this, transfer] { send_piece(transfer); });
+}
+
+void CatalogService::send_piece(const std::shared_ptr<Transfer>& transfer) {
+  const auto caller = std::ranges::find(callers_, transfer, &Caller::transfer);
+  if (caller == callers_.end()) return;
+  transfer->is_encoding = false;
+  caller->link->send(std::move(transfer->piece));
+  if (!transfer->is_last) return encode_piece(*caller);
+  wire::CatalogMessage message;
+  wire::CatalogUpdate& update = *message.mutable_update();
+  update.set_revision(transfer->revision);
+  update.set_is_whole(true);
   update.set_has_pieces(true);
   update.set_log(log_.identity());
-  caller.link->send(wire::encode(message));
-  caller.transfer.reset();
-  tell(caller);
+  caller->link->send(wire::encode(message));
+  caller->transfer.reset();
+  tell(*caller);
 }
 
 }  // namespace comove

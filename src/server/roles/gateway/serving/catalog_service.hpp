@@ -27,12 +27,14 @@ class CatalogService {
   static constexpr Duration kEntriesPeriod = 10ms;
   /// And this often, that only entries which it does not follow have changed.
   static constexpr Duration kRevisionPeriod = 100ms;
-  /// A larger copy goes in pieces, so that it never holds up the loop.
+  /// A leader that has followers makes both so many times longer, as those send the same.
+  static constexpr int kLeadersRest = 4;
+  /// A larger copy goes in pieces, which a lane encodes. Each byte counts `weight` times.
   static constexpr std::size_t kPieceBytes = 256 << 10;
 
   struct Handlers {
-    /// Logs the change, or returns false if this gateway does not lead.
-    std::function<bool(const wire::CatalogChange&)> propose;
+    /// Takes the change and logs it, or returns false if this gateway does not lead.
+    std::function<bool(wire::CatalogChange&)> propose;
     /// Null if no other gateway is known to lead.
     std::function<std::unique_ptr<Dialer>(Dialer::Handlers)> dial_leader;
     /// Whether this gateway has caught up with a leader.
@@ -41,20 +43,20 @@ class CatalogService {
     std::function<Version()> sealed;
   };
 
-  /// The references outlive this.
+  /// The references outlive this. `weight` is as for Catalog::has_room_for().
   CatalogService(Env& env, const log::ReplicatedLog& log, const Catalog& committed,
-                 Handlers handlers);
+                 std::size_t weight, Handlers handlers);
 
   void accept(std::unique_ptr<Link>&& link);
 
   /// Passes on the effect of a change that has just been applied.
-  void publish(const wire::CatalogUpdate& update);
+  void publish(const Catalog::Effect& effect);
 
   /// Sends the entries that it has held back. Those before a seal bear on that version's results.
   void hurry();
 
   /// Logs a change of this gateway's own, or passes it to the leader if it can.
-  void submit(const wire::CatalogChange& change) {
+  void submit(wire::CatalogChange change) {
     if (!handlers_.propose(change)) forward(change);
   }
 
@@ -74,8 +76,16 @@ class CatalogService {
 
   /// A whole copy that is on its way.
   struct Transfer {
-    Catalog catalog;
+    Catalog::Entries entries;
+    std::vector<std::string> prefixes;
+    std::uint64_t revision = 0;
+    /// While this is set, the rest belongs to the lane.
+    bool is_encoding = false;
     std::string last_key;
+    wire::Frame piece;
+    bool is_last = false;
+
+    void encode(std::size_t bytes);
   };
 
   struct Caller {
@@ -85,8 +95,10 @@ class CatalogService {
     std::optional<wire::CatalogFollow> waiting;
     bool greeted = false;
     /// Its news waits for the end of this.
-    std::optional<Transfer> transfer;
+    std::shared_ptr<Transfer> transfer;
     bool takes_pieces = false;
+    /// It knows what to do if its entries are withheld.
+    bool can_choose = false;
     bool wants_seals = false;
     Version told_sealed;
     wire::CatalogNews untold;
@@ -97,15 +109,16 @@ class CatalogService {
     absl::flat_hash_set<std::uint64_t> awaited;
   };
 
-  void receive(Caller& caller, const wire::CatalogMessage& message);
+  void receive(Caller& caller, wire::CatalogMessage message);
   void follow(Caller& caller, const wire::CatalogFollow& request);
-  void take(Caller& caller, const wire::CatalogMessage& message);
+  void take(Caller& caller, wire::CatalogMessage& message);
   void greet(Caller& caller);
-  void send_pieces_soon();
-  void send_piece(Caller& caller);
+  void encode_piece(Caller& caller);
+  void send_piece(const std::shared_ptr<Transfer>& transfer);
   bool lacks_seal(const Caller& caller) const;
   void tell(Caller& caller);
   void tell_those_due();
+  void tell_soon(Caller& caller, const wire::CatalogOutcome& outcome);
   void tell_by(Instant time);
   static void fall_behind(Caller& caller);
   void forward(const wire::CatalogChange& change);
@@ -113,13 +126,16 @@ class CatalogService {
   Env& env_;
   const log::ReplicatedLog& log_;
   const Catalog& committed_;
+  std::size_t piece_bytes_;
   Handlers handlers_;
   std::list<Caller> callers_;
+  /// 1 or kLeadersRest.
+  int rest_ = 1;
   Handle telling_;
   Instant telling_at_;
-  Handle transferring_;
   std::unique_ptr<Dialer> leader_;
   Handle hang_up_;
+  std::unique_ptr<Lane> lane_;
 };
 
 }  // namespace comove

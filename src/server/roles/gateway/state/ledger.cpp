@@ -123,8 +123,7 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
     case wire::Record::kCatalog: {
       wire::CatalogChange change;
       invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
-      catalog_update_ = catalog_.apply(change, sealed_);
-      return lists_.add(catalog_update_, catalog_);
+      return apply_decided(record, catalog_.effect_of(std::move(change), sealed_));
     }
     case wire::Record::kLists:
       return lists_.add_batch(record.lists());
@@ -162,6 +161,15 @@ void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote
   lines_.take(record, quotes, sealed_, settings());
   twins_.take(record, quotes, lines_);
   if (!record.cursor().empty()) ++cursors_;
+}
+
+void Ledger::apply_decided(const wire::Record& record, Catalog::Effect effect) {
+  invariant(effect.outcome().sealed() == count(sealed_),
+            "a change follows the same seal everywhere");
+  format_ = std::max(format_, record.format());
+  catalog_.take(effect);
+  catalog_update_ = std::move(effect);
+  lists_.add(catalog_update_, catalog_);
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,

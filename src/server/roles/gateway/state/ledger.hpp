@@ -57,6 +57,9 @@ class Ledger {
   /// For the leader, which has the quotes unpacked already.
   void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
 
+  /// The same for a record with a change to the catalog, whose effect has been worked out.
+  void apply_decided(const wire::Record& record, Catalog::Effect effect);
+
   /// For the leader: seals a version, and returns the step for its record.
   wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at,
                   std::uint32_t slot_limit = 0, wire::Trail* trail = nullptr, bool in_turn = false);
@@ -92,7 +95,7 @@ class Ledger {
 
   const Catalog& catalog() const { return catalog_; }
   /// The effect of the last change to it that was applied.
-  const wire::CatalogUpdate& catalog_update() const { return catalog_update_; }
+  const Catalog::Effect& catalog_update() const { return catalog_update_; }
 
   const ListTable& lists() const { return lists_; }
   const ResultTable& results() const { return results_; }
@@ -130,7 +133,7 @@ class Ledger {
   SiteTable site_;
   std::map<std::string, wire::LineClaims> claims_;
   Catalog catalog_;
-  wire::CatalogUpdate catalog_update_;
+  Catalog::Effect catalog_update_;
   ListTable lists_;
   std::size_t weight_ = 1;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
