@@ -24,6 +24,29 @@ wire::CatalogChange write(const std::string& key, const std::string& value,
   return change;
 }
 
+void make(Rig& rig, CatalogClient& client, const wire::CatalogChange& change) {
+  std::optional<Outcome> outcome;
+  const Handle trying = client.change(change, [&](const auto& it) { outcome = it; });
+  ASSERT_TRUE(rig.world.run_until([&] { return outcome.has_value(); }, 10s));
+  ASSERT_EQ(outcome->verdict(), Outcome::MADE);
+}
+
+CatalogClient& follow(Rig& rig, const std::string& host) {
+  return rig.start<CatalogClient>(host, rig.world.machine(host), rig.cluster, host,
+                                  std::vector<std::string>{"view/n"}, CatalogClient::OnChange{});
+}
+
+/// Gives those who follow "view/n" a copy that comes in so many pieces.
+void enlarge(Rig& rig, int pieces) {
+  if (pieces == 0) return;
+  CatalogClient& client = follow(rig, "loader");
+  for (int piece = 0; piece < pieces; ++piece) {
+    make(
+        rig, client,
+        write(fmt::format("view/n/large{}", piece), std::string(CatalogService::kPieceBytes, 'x')));
+  }
+}
+
 struct Tally {
   int made = 0;
   int unknown = 0;
@@ -75,9 +98,10 @@ struct Counter {
   Handle ticker;
 };
 
-Tally count_under_faults(std::uint64_t seed, bool confirms) {
+Tally count_under_faults(std::uint64_t seed, bool confirms, int pieces = 0) {
   Tally tally;
   Rig rig(seed);
+  enlarge(rig, pieces);
   std::vector<Counter*> counters;
   for (const char* host : {"a", "b"}) {
     counters.push_back(
@@ -118,6 +142,10 @@ TEST_P(Counted, EachChangeIsMadeOnceAndSeenByWhoeverConfirms) {
   EXPECT_EQ(count_under_faults(GetParam(), true).stale_reads, 0);
 }
 
+TEST_P(Counted, AlsoInALargeCatalog) {
+  EXPECT_EQ(count_under_faults(GetParam(), true, 3).stale_reads, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Counted, sim::seeds(6));
 
 /// Adds an entry every 20 ms, and checks that its copy never loses or skips one.
@@ -144,10 +172,9 @@ struct Collector {
   Handle ticker;
 };
 
-class Blackouts : public testing::TestWithParam<std::uint64_t> {};
-
-TEST_P(Blackouts, NeitherSetACopyBackNorLeaveAHoleInIt) {
-  Rig rig(GetParam());
+void collect_through_blackouts(std::uint64_t seed, int pieces) {
+  Rig rig(seed);
+  enlarge(rig, pieces);
   sim::World& world = rig.world;
   const auto& collector = rig.start<Collector>("a", world.machine("a"), rig.cluster);
   std::map<std::pair<std::string, std::string>, Duration> distances;
@@ -171,20 +198,19 @@ TEST_P(Blackouts, NeitherSetACopyBackNorLeaveAHoleInIt) {
   EXPECT_FALSE(collector.has_skipped);
 }
 
+class Blackouts : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(Blackouts, NeitherSetACopyBackNorLeaveAHoleInIt) {
+  collect_through_blackouts(GetParam(), 0);
+}
+
+TEST_P(Blackouts, NorInALargeOne) { collect_through_blackouts(GetParam(), 3); }
+
 INSTANTIATE_TEST_SUITE_P(Seed, Blackouts, sim::seeds(8));
 INSTANTIATE_TEST_SUITE_P(OnlyTheLeaderIsLevel, Blackouts, testing::Values(69, 87));
 
 void make(Rig& rig, CatalogClient& client, const std::string& value) {
-  std::optional<Outcome> outcome;
-  const Handle trying =
-      client.change(write("view/n", value), [&](const auto& it) { outcome = it; });
-  ASSERT_TRUE(rig.world.run_until([&] { return outcome.has_value(); }, 10s));
-  ASSERT_EQ(outcome->verdict(), Outcome::MADE);
-}
-
-CatalogClient& follow(Rig& rig, const std::string& host) {
-  return rig.start<CatalogClient>(host, rig.world.machine(host), rig.cluster, host,
-                                  std::vector<std::string>{"view/n"}, CatalogClient::OnChange{});
+  make(rig, client, write("view/n", value));
 }
 
 TEST(Catalog, ANodeThatStartsAfterABlackoutIsGivenNoOldCopy) {
@@ -202,8 +228,11 @@ TEST(Catalog, ANodeThatStartsAfterABlackoutIsGivenNoOldCopy) {
   EXPECT_NE(fresh.copy().find("view/n"), nullptr);
 }
 
-TEST(Catalog, ACopyGoesBackWithTheDisksOfAllGateways) {
+class Rewinds : public testing::TestWithParam<int> {};
+
+TEST_P(Rewinds, TakeACopyBackWithTheDisksOfAllGateways) {
   Rig rig(1);
+  enlarge(rig, GetParam());
   CatalogClient& client = follow(rig, "a");
   make(rig, client, "old");
   rig.world.run_for(1s);
@@ -221,6 +250,8 @@ TEST(Catalog, ACopyGoesBackWithTheDisksOfAllGateways) {
   EXPECT_TRUE(
       rig.world.run_until([&] { return client.copy().find("view/n")->value() == "old"; }, 10s));
 }
+
+INSTANTIATE_TEST_SUITE_P(Pieces, Rewinds, testing::Values(0, 3));
 
 TEST(CatalogSabotage, ANodeThatDoesNotConfirmIsCaughtReadingAnOldCopy) {
   EXPECT_GT(count_under_faults(1, false).stale_reads, 0);
@@ -390,6 +421,117 @@ TEST_P(LargeCopies, ComeInPiecesAndLackNoChangeThatIsMadeMeanwhile) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, LargeCopies, sim::seeds(4));
+
+/// A large catalog that keeps changing, and the pieces that each gateway sends to the node "late".
+class Sources : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  static constexpr int kPieces = 6;
+
+  Sources() {
+    enlarge(rig, kPieces);
+    rig.world.network().inspector = [this](auto& from, auto& to, wire::Message& message) {
+      if (to == "late" && message.has_catalog() && wire::catalog_message(message).has_piece()) {
+        ++pieces[from];
+      }
+      return true;
+    };
+  }
+  ~Sources() override { rig.world.network().inspector = nullptr; }
+
+  bool catches_up(const CatalogClient& late) {
+    const std::uint64_t revision = busy.revision;
+    return rig.world.run_until([&] { return late.copy().revision() > revision; }, 3s);
+  }
+
+  Rig rig{GetParam()};
+  const Collector& busy = rig.start<Collector>("busy", rig.world.machine("busy"), rig.cluster);
+  std::map<std::string, int> pieces;
+};
+
+TEST_P(Sources, OneFollowerSendsTheCopyAndNoneThatReturnsSendsItAgain) {
+  const CatalogClient& late = follow(rig, "late");
+  ASSERT_TRUE(catches_up(late));
+  rig.world.run_for(2s);
+  ASSERT_EQ(pieces.size(), 1);
+  EXPECT_NE(pieces.begin()->first, rig.leader());
+  pieces.clear();
+  for (const auto& [name, gateway] : rig.gateways) {
+    rig.world.machine(name).lose_power();
+    rig.world.run_for(1s);
+    rig.world.machine(name).reboot();
+    rig.world.run_for(6s);
+    EXPECT_TRUE(catches_up(late));
+  }
+  EXPECT_THAT(pieces, testing::IsEmpty());
+}
+
+TEST_P(Sources, AnotherIsAskedIfTheFirstFallsSilent) {
+  const CatalogClient& late = follow(rig, "late");
+  ASSERT_TRUE(rig.world.run_until([&] { return !pieces.empty(); }, 3s));
+  rig.world.machine(pieces.begin()->first).pause(1h);
+  rig.world.network().cut(pieces.begin()->first, "late");
+  EXPECT_TRUE(catches_up(late));
+  EXPECT_EQ(pieces.size(), 2);
+}
+
+TEST_P(Sources, TheLeaderIsAskedIfNoFollowerCanBeReached) {
+  for (const auto& [name, gateway] : rig.gateways) {
+    if (name != rig.leader()) rig.world.network().cut(name, "late");
+  }
+  EXPECT_TRUE(catches_up(follow(rig, "late")));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, Sources, sim::seeds(4));
+
+class SharedVerdicts : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SharedVerdicts, LeaveALeaderWithTheCatalogThatItsFollowersDecide) {
+  Rig rig(GetParam());
+  sim::World& world = rig.world;
+  rig.produce("producer", {});
+  CatalogClient& client = follow(rig, "a");
+  std::vector<Handle> tries;
+  for (int round = 1; round <= 600; ++round) {
+    const auto key = [&] { return fmt::format("view/n{}", world.random().below(20)); };
+    wire::CatalogChange change = write(key(), std::to_string(round));
+    client.copy().require_unchanged(change, key());
+    wire::CatalogEntry& entry = *change.mutable_writes(0);
+    entry.set_removed(world.random().chance(0.2));
+    if (world.random().chance(0.3)) entry.set_attachment("attached");
+    if (world.random().chance(0.3)) entry.set_expires_ns(count(world.true_time() + 300ms));
+    tries.push_back(client.change(change, [](const auto&) {}));
+    world.run_for(world.between(0ms, 20ms));
+    // What it has decided meanwhile is lost.
+    if (const std::string leader = rig.leader(); round % 150 == 50 && !leader.empty()) {
+      world.network().isolate(leader);
+      world.after(1s, [&world, leader] { world.network().rejoin(leader); });
+    }
+  }
+  world.run_for(2 * CatalogClient::kPatience);
+  std::set<std::string> copies;
+  for (const auto& [name, gateway] : rig.gateways) {
+    for (const auto& [other, unused] : rig.gateways) {
+      if (other != name) world.network().cut(other, "of-" + name);
+    }
+    const CatalogClient& own = follow(rig, "of-" + name);
+    ASSERT_TRUE(world.run_until([&] { return own.has_copy(); }, 3s));
+    EXPECT_GT(own.copy().revision(), 300);
+    copies.insert(own.copy().whole(std::array{std::string()}).SerializeAsString());
+  }
+  EXPECT_EQ(copies.size(), 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, SharedVerdicts, sim::seeds(3));
+
+TEST(Verdicts, AreWithheldFromTheFirstChangeOnThatIsAnothers) {
+  Catalog catalog;
+  Verdicts verdicts;
+  for (const char* value : {"1", "2", "3"})
+    verdicts.add(value, catalog.apply(write("a", value), {}));
+  EXPECT_EQ(verdicts.release("1").value().revision(), 1);
+  EXPECT_FALSE(verdicts.release("another's"));
+  EXPECT_FALSE(verdicts.release("2"));
+}
 
 TEST(Catalog, ACopySharesItsEntriesUntilOneIsChanged) {
   Catalog catalog;

@@ -23,6 +23,39 @@ TEST(Queries, ThatAreAnsweredAtOnceGiveTheirPlacesBack) {
   }
 }
 
+TEST(Queries, GoToTheLeaderOnlyIfNoOtherCanAnswer) {
+  Rig rig(1);
+  rig.produce("a", {});
+  const Watcher& watcher = rig.watch("watcher");
+  rig.world.run_for(5s);
+  const Version past = to_version(watcher.steps.back().version()) - 1s;
+  std::vector<std::string> asked;
+  rig.world.network().inspector = [&](auto& from, const std::string& to, wire::Message& message) {
+    if (from.starts_with("reader") && message.archive().has_query()) asked.push_back(to);
+    return true;
+  };
+  const auto read_until = [&](Version last) {
+    asked.clear();
+    return rig.query<wire::Step>([&](Archive& archive, auto each, auto done) {
+      return archive.steps(last - 1s, last, each, done);
+    });
+  };
+  for (int reader = 0; reader < 12; ++reader) {
+    rig.read_from(fmt::format("reader{}", reader));
+    rig.world.run_for(100ms);
+    ASSERT_TRUE(read_until(past));  // It learns who leads.
+    ASSERT_TRUE(read_until(past));
+    EXPECT_THAT(asked, testing::ElementsAre(testing::Ne(rig.leader())));
+    ASSERT_TRUE(read_until(past + 1h));
+    EXPECT_THAT(asked, testing::ElementsAre(testing::Ne(rig.leader()), rig.leader()));
+  }
+  for (const auto& [name, gateway] : rig.gateways) {
+    if (name != rig.leader()) rig.world.network().cut(name, "reader11");
+  }
+  EXPECT_TRUE(read_until(past));
+  rig.world.network().inspector = nullptr;
+}
+
 TEST(Readers, WithTheViewTokenAreTakenUpToTheirStatedNumberAndLeaveRoomForNodes) {
   Rig rig(1, [](Cluster& cluster) {
     cluster.credentials = {.authority = "a", .node_token = "n", .view_token = "v"};
