@@ -111,7 +111,9 @@ Handle name_slots(wire::Page& first, log::ReplicatedLog& log, const Ledger& ledg
                   const Reply& reply) {
   if (first.steps().empty()) return reply_now(first, reply);
   const Version version = to_version(first.steps(0).version());
-  const auto done = [page = std::move(first), reply](PastNames& found) mutable {
+  const auto done = [own = std::make_shared<wire::Page>(std::move(first)),
+                     reply](PastNames& found) {
+    wire::Page& page = *own;
     if (!found.error.empty() || found.resumes_at != Version{}) {
       page.Clear();
       page.set_error(found.error);
@@ -120,7 +122,10 @@ Handle name_slots(wire::Page& first, log::ReplicatedLog& log, const Ledger& ledg
     }
     wire::Step& step = *page.mutable_steps(0);
     found.names.resize(step.returns_size());
-    step.mutable_new_symbols()->Assign(found.names.begin(), found.names.end());
+    step.clear_new_symbols();
+    for (const std::string& name : found.names) {
+      Encoded::add(wire::Step::kNewSymbolsFieldNumber, name, step);
+    }
     step.clear_reassigned();
     reply(page);
   };
