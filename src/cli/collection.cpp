@@ -56,7 +56,7 @@ Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request req
   std::string own;
   std::string& revision = seen != nullptr ? *seen : own;
   for (int races = 0;; ++races) {
-    if (races > 0 || revision.empty()) {
+    if (revision.empty()) {
       Publishers::Answer listing = publishers.ask({.path = "/v1/views", .query = {{"limit", "1"}}});
       if (!listing.is_ok()) return listing;
       revision = cell_of(listing.body, "revision");
@@ -65,6 +65,7 @@ Publishers::Answer send_in_order(Publishers& publishers, Publishers::Request req
     Publishers::Answer answer = publishers.ask(request);
     if (answer.status != kChanged || answer.body["cause"] != "overtaken") return answer;
     answer.may_pass = true;
+    revision = answer.body.contains("revision") ? cell_of(answer.body, "revision") : "";
     if (races == kMaxRaces) return answer;
   }
 }

@@ -10,7 +10,7 @@ class Refused(Error):
 
     def __init__(
         self, reason: str, status: int = 0, cause: str = "", may_pass: bool = False,
-        book: str = "",
+        book: str = "", revision: int = 0,
     ) -> None:
         super().__init__(reason)
         self.status = status
@@ -19,3 +19,5 @@ class Refused(Error):
         """The publisher is busy or stale, or a restore holds the token."""
         self.book = book
         """Of a batch of trades: the one that it is refused for, if any."""
+        self.revision = revision
+        """Of an overtaken change: the `Seen-Revision` to send it again with, or 0."""

@@ -67,15 +67,15 @@ class Publishers:
         # A number may be one of NumPy's.
         text = None if body is None else json.dumps(body, default=lambda number: number.item())
         races = 0
+        seen = self._seen if among_many else ""
         while True:
-            if races or not among_many or not self._seen:
-                self._seen = str(self.get("views", {"limit": 1})["revision"])
-            seen = {"Seen-Revision": self._seen}
+            self._seen = seen = seen or str(self.get("views", {"limit": 1})["revision"])
             try:
-                return self._ask(method, path, {}, text, headers | seen)
+                return self._ask(method, path, {}, text, headers | {"Seen-Revision": seen})
             except Refused as refusal:
                 if refusal.cause != "overtaken" or (races := races + 1) > MAX_OVERWRITES:
                     raise
+                seen = str(refusal.revision or "")
 
     def overwrite(self, method: str, path: str, body: Document | None) -> Document:
         """Changes what is at `path`, on the condition that it is as it was last seen. So a copy
@@ -116,7 +116,7 @@ class Publishers:
                 is_final = response.status < 500 and "Retry-After" not in response.headers
                 trouble: Error = Refused(f"{place}: {answer.get('reason', response.reason)}",
                                          response.status, answer.get("cause", ""), not is_final,
-                                         answer.get("book", ""))
+                                         answer.get("book", ""), answer.get("revision", 0))
             except (OSError, ValueError, http.client.HTTPException) as error:
                 trouble = Error(f"{place}: {error}")
                 is_final = isinstance(error, ssl.SSLCertVerificationError)

@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
 #include <utility>
 
 #include "documents/documents.hpp"
@@ -128,11 +129,18 @@ Response changed(std::string_view kind, std::string_view name) {
                         "changed");
 }
 
-Response overtaken() {
-  return error_response(
-      Status::precondition_failed,
-      "another request may have come after your Seen-Revision; take a new one from /v1/views",
-      "overtaken");
+Response overtaken(std::uint64_t revision) {
+  return adding("revision", revision,
+                error_response(Status::precondition_failed,
+                               "another request may have come after your Seen-Revision; send yours "
+                               "again with this revision",
+                               "overtaken"));
+}
+
+Response adding(std::string_view field, boost::json::value value, const Response& refusal) {
+  boost::json::object fields = boost::json::parse(refusal.body()).as_object();
+  fields[field] = std::move(value);
+  return json_response(screen::compact(fields), refusal.result());
 }
 
 Response no_such(std::string_view kind, std::string_view name) {

@@ -77,7 +77,9 @@ Response tagged(const boost::json::object& fields, std::uint64_t revision,
                 Status status = Status::ok);
 Response no_content();
 Response changed(std::string_view kind, std::string_view name);
-Response overtaken();
+Response overtaken(std::uint64_t revision);
+/// The same refusal, with one more field in its body.
+Response adding(std::string_view field, boost::json::value value, const Response& refusal);
 /// `kind` is such as "book".
 Response no_such(std::string_view kind, std::string_view name);
 Response only_readable(std::string_view kind, std::string_view name);

@@ -17,6 +17,8 @@ constexpr Duration kRetryPeriod = 200ms;
 constexpr std::uint64_t kFences = 4096;
 constexpr Duration kFirstPause = 4ms;
 constexpr int kMostDoublings = 7;
+/// A batch clashes only with one that was made, so a repeat at once wastes little.
+constexpr int kClashesWithoutAPause = 4;
 /// A request that is overtaken again within this time may be starving.
 constexpr Duration kRepeatTime = 10s;
 constexpr std::size_t kMostOvertaken = 4096;
@@ -72,6 +74,7 @@ void Jobs::start(Job job) {
   weights_[job.asker.who.name] += job.weight;
   job.came_at = env_.now();
   job.known = catalog_.copy().revision();
+  job.is_urgent = job.is_pooled && overtaken_at_.contains(job.call.value().key);
   const auto ref = jobs_.insert(jobs_.end(), std::move(job));
   ref->is_pooled&& publisher_.has_quorum() ? line_up(ref) : confirm_for(ref, &Jobs::line_up);
 }
@@ -97,6 +100,7 @@ void Jobs::line_up(Ref job) {
 void Jobs::make_ready(Ref job) {
   if (job->is_pooled) {
     pool_.push_back(job);
+    if (job->is_urgent && !std::exchange(is_pool_urgent_, true)) draining_.reset();
     return drain_soon();
   }
   ready_.push_back(job);
@@ -194,7 +198,7 @@ void Jobs::refuse_as_overtaken(Ref job, const Commit& commit, std::uint64_t seen
   after_holding(job,
                 is_repeat && commit.clashes && commit.clashes(seen) ? commit.hold(seen)
                                                                     : wire::CatalogChange{},
-                [this, job] { finish(job, overtaken()); });
+                [this, job] { finish(job, overtaken(catalog_.copy().revision())); });
 }
 
 void Jobs::after_holding(Ref job, wire::CatalogChange hold, std::function<void()> next) {
@@ -219,12 +223,14 @@ void Jobs::commit(Ref job) {
 }
 
 void Jobs::drain_soon() {
-  if (draining_ || pool_.empty()) return;
+  if (draining_ || pooled_change_ || pool_.empty()) return;
   const Instant now = env_.now();
-  draining_ = env_.after(std::max(drain_at_, now) - now, [this] { drain(); });
+  const Instant due = std::max({now, paused_until_, is_pool_urgent_ ? now : drain_at_});
+  draining_ = env_.after(due - now, [this] { drain(); });
 }
 
 void Jobs::drain() {
+  is_pool_urgent_ = false;
   ++pool_number_;
   PooledChange pooled;
   Members members;
@@ -239,6 +245,7 @@ void Jobs::drain() {
     const Ref job = pool_.front();
     pool_.pop_front();
     job->is_blameless = false;
+    job->is_urgent = true;  // If it comes back.
     std::optional<Commit> commit = draw_up(job);
     if (!commit) continue;
     // A large one goes alone, so that it alone can be too large.
@@ -254,12 +261,13 @@ void Jobs::drain() {
   draining_.reset();
   if (members.empty()) return drain_soon();
   drain_at_ = env_.now() + (is_full || blameless > 0 ? 0s : kPoolPeriod);
-  draining_ = send(pooled.finish(env_, registry_), std::move(members), [this](bool must_pause) {
-    pool_conflicts_ = must_pause ? pool_conflicts_ + 1 : 0;
-    if (must_pause) drain_at_ = env_.now() + pause_after(pool_conflicts_ - 1);
-    draining_.reset();
-    drain_soon();
-  });
+  pooled_change_ =
+      send(pooled.finish(env_, registry_), std::move(members), [this](bool must_pause) {
+        pool_conflicts_ = must_pause ? pool_conflicts_ + 1 : 0;
+        if (must_pause) paused_until_ = env_.now() + pause_after(pool_conflicts_ - 1);
+        pooled_change_.reset();
+        drain_soon();
+      });
 }
 
 Handle Jobs::send(wire::CatalogChange change, Members members, std::function<void(bool)> next) {
@@ -301,7 +309,6 @@ bool Jobs::repeat(const Members& members, std::uint64_t drawn_in) {
   const bool has_clashed = rest.size() < members.size();
   for (const Ref job : rest) {
     job->is_blameless = has_clashed;
-    drain_at_ = env_.now();
     make_ready(job);
   }
   return has_clashed;
@@ -310,14 +317,16 @@ bool Jobs::repeat(const Members& members, std::uint64_t drawn_in) {
 void Jobs::repeat_later(Ref job, wire::CatalogChange hold) {
   ++job->conflicts;
   // Trades wait for as long as a holder does.
-  const Duration pause = pause_after(job->conflicts - (hold.writes().empty() ? 0 : 1));
+  const int excused =
+      (job->is_pooled ? kClashesWithoutAPause : 0) + (hold.writes().empty() ? 0 : 1);
+  const Duration pause = pause_after(job->conflicts - excused);
   after_holding(job, std::move(hold), [this, job, pause] {
     job->under_way = env_.after(pause, [this, job] { make_ready(job); });
   });
 }
 
 Duration Jobs::pause_after(int conflicts) {
-  if (conflicts == 0) return 0s;
+  if (conflicts <= 0) return 0s;
   const Duration half = kFirstPause * (1 << std::min(conflicts - 1, kMostDoublings)) / 2;
   return half + Duration{env_.entropy() % half.count()};
 }

@@ -47,7 +47,8 @@ class Jobs {
   /// A caller's machine may die with its connection open. So once the log has kept a change waiting
   /// this long, it counts as having the Seen-Revision at which it came.
   static constexpr Duration kLongStall = 1s;
-  /// Pooled changes go to the log at most this often, unless they are over so many bytes.
+  /// Pooled changes go to the log at most this often, unless they are over so many bytes. One that
+  /// has had to give way does not wait for this, or others would overtake it meanwhile.
   static constexpr Duration kPoolPeriod = 20ms;
   static constexpr std::size_t kPoolBytes = 256 << 10;
 
@@ -115,6 +116,8 @@ class Jobs {
     /// The copy's revision as it came.
     std::uint64_t known = 0;
     int conflicts = 0;
+    /// It has had to wait, or it repeats a request that was overtaken.
+    bool is_urgent = false;
     /// Another job has voided its pool.
     bool is_blameless = false;
     /// Jobs with the same one run in order. It is empty until this one is among them.
@@ -177,9 +180,13 @@ class Jobs {
   Handle running_;
   Handle retrying_;
   std::deque<Ref> pool_;
+  bool is_pool_urgent_ = false;
   /// The wait for the pool's next change, and then that change.
   Handle draining_;
+  Handle pooled_change_;
   Instant drain_at_ = Instant::min();
+  /// After a conflict that was no member's own. It holds for urgent jobs too.
+  Instant paused_until_ = Instant::min();
   std::uint64_t pool_number_ = 0;
   /// Of the pool's last changes in a row.
   int pool_conflicts_ = 0;

@@ -183,6 +183,50 @@ TEST(Jobs, PooledChangesThatAlwaysClashStarveNoOther) {
   EXPECT_EQ(bobs, Status::no_content);
 }
 
+TEST(Jobs, OnlyAPooledChangeThatHasNotGivenWayWaitsForThePoolsPeriod) {
+  Office office(1);
+  Desk& desk = office.first;
+  const users::Caller who = desk.registry.identify(office.ann).caller;
+  std::vector<Duration> drawn_at;
+  // It clashes so many times. Returns the body of its answer.
+  const auto trade = [&](int clashes, std::optional<std::uint64_t> seen = {}) {
+    http::Request request{Verb::patch, "/", 11};
+    if (seen) request.set("Seen-Revision", std::to_string(*seen));
+    std::optional<std::string> answer;
+    const auto attempt = [&] {
+      drawn_at.push_back(office.world.elapsed());
+      Jobs::Commit commit = Jobs::as_it_is(http::no_content());
+      commit.what = "traded in";
+      if (clashes-- > 0) commit.change.add_conditions()->set_revision(1);
+      commit.undoes = [](std::uint64_t revision) { return revision == 1; };
+      commit.clashes = [](std::uint64_t) { return true; };
+      commit.hold = [](std::uint64_t) { return wire::CatalogChange{}; };
+      return commit;
+    };
+    desk.jobs.pool(
+        {who, [&](const http::Response& it) { answer = it.body(); }, [] { return true; }},
+        {request, who, KeyKind::kTradeStream, "s"}, attempt, false);
+    EXPECT_TRUE(office.world.run_until([&] { return answer.has_value(); }, 1s));
+    return answer.value_or("");
+  };
+  const auto last_gap = [&] { return drawn_at.back() - drawn_at.end()[-2]; };
+  trade(0);
+  trade(0);
+  EXPECT_GE(last_gap(), Jobs::kPoolPeriod);
+  trade(2);
+  EXPECT_LT(last_gap(), Jobs::kPoolPeriod);
+
+  const std::uint64_t revision = desk.catalog.copy().revision();
+  EXPECT_THAT(trade(0, 1), testing::HasSubstr(fmt::format("\"revision\":{}", revision)));
+  desk.jobs.pool(
+      {who, [](const auto&) {}, [] { return true; }},
+      {http::Request{Verb::patch, "/", 11}, who, KeyKind::kTradeStream, "other"},
+      [] { return Jobs::as_it_is(http::no_content()); }, false);
+  office.world.run_for(1ms);
+  EXPECT_EQ(trade(0, revision), "");
+  EXPECT_LT(last_gap(), Jobs::kPoolPeriod);
+}
+
 TEST(Jobs, AChangeWhoseCallerHasHungUpIsNotMade) {
   Office office(1);
   EXPECT_EQ(office.ask(office.first, {.token = office.ann, .is_waiting = [] { return false; }}),

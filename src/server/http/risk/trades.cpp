@@ -1,6 +1,5 @@
 // The part of RiskApi that takes batches of trades.
 #include <algorithm>
-#include <boost/json/parse.hpp>
 #include <memory>
 #include <set>
 #include <utility>
@@ -46,13 +45,6 @@ void make_room_for_stream(const Catalog& catalog, const Call& call, wire::Catalo
 std::uint32_t room_beyond(std::size_t positions, std::size_t bytes) {
   return std::min((kMostPositionsOfOne - std::min(positions, kMostPositionsOfOne)) * sizeof(double),
                   kMostBookBytes - std::min(bytes, kMostBookBytes));
-}
-
-/// So that a client can send the other books' trades again without it.
-Response naming(const std::string& book, Response refusal) {
-  boost::json::object fields = boost::json::parse(refusal.body()).as_object();
-  fields["book"] = book;
-  return json_response(screen::compact(fields), refusal.result());
 }
 
 Response answer_of(const wire::CatalogEntry& stamp, std::chrono::seconds step) {
@@ -115,7 +107,8 @@ Jobs::Step RiskApi::trade(const Call& call, const risk::TradesBody& body) {
                                        ? only_readable("book", given.book())
                                        : prepare(call, head, own);
     if (auto* refusal = obstacle ? std::get_if<Response>(&*obstacle) : nullptr) {
-      return naming(given.book(), std::move(*refusal));
+      // So that a client can send the other books' trades again without it.
+      return adding("book", boost::json::string(given.book()), *refusal);
     }
     if (obstacle) wait = std::move(obstacle);
     if (!ids.insert(own.book()).second) {
