@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <fstream>
 
 #include "base/time.hpp"
 
@@ -31,6 +32,18 @@ void ask_to_run_promptly() {
     std::uint64_t period_ns = 0;
   } attributes;
   if (::syscall(SYS_sched_setattr, 0, &attributes, 0) != 0) spdlog::info("cannot set a time slice");
+}
+
+Env::ThreadTime own_thread_time() {
+  // It is kept open, since callers may come to hold every descriptor.
+  thread_local std::ifstream file("/proc/thread-self/schedstat");
+  thread_local Env::ThreadTime time;
+  std::int64_t running_ns = 0;
+  std::int64_t waiting_ns = 0;
+  file.clear();
+  if (file.seekg(0) >> running_ns >> waiting_ns)
+    time = {Duration(running_ns), Duration(waiting_ns)};
+  return time;
 }
 
 CoreShare::CoreShare(unsigned part, unsigned parts) {

@@ -2,6 +2,8 @@
 
 #include <sched.h>
 
+#include "runtime/env.hpp"
+
 /// How soon the calling thread, and any that it starts later, gets a core when it wakes.
 namespace comove {
 
@@ -13,6 +15,9 @@ void ask_to_run_promptly();
 /// For one that they do not wait for. It takes no other's core when it wakes, but keeps an ordinary
 /// share, since it must go on answering. Its computing belongs in a Background.
 void wait_for_turns();
+
+/// The kernel's account of the calling thread, or zeros if it keeps none. It never falls.
+Env::ThreadTime own_thread_time();
 
 /// One of several disjoint parts of the cores that this process may use, for threads that are woken
 /// together. On a busy machine the kernel does not look for a free core, and would let them queue

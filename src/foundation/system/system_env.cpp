@@ -18,6 +18,7 @@
 #include "system/link_threads.hpp"
 #include "system/pulse_thread.hpp"
 #include "system/renewed_tls.hpp"
+#include "system/scheduling.hpp"
 #include "system/steady_now.hpp"
 #include "system/tcp_link.hpp"
 #include "system/tcp_listener.hpp"
@@ -110,6 +111,8 @@ Duration SystemEnv::stood_still() {
   if (!parts_->pulse) parts_->pulse.emplace();
   return parts_->pulse->lateness();
 }
+
+Env::ThreadTime SystemEnv::thread_time() { return own_thread_time(); }
 
 std::uint64_t SystemEnv::entropy() {
   // It opens no file, so it works even when callers hold every descriptor.

@@ -46,6 +46,7 @@ class SystemEnv final : public Env {
   Instant now() const override;
   UnixNanos wall_clock() const override;
   Duration stood_still() override;
+  ThreadTime thread_time() override;
   std::uint64_t entropy() override;
   Handle after(Duration delay, std::function<void()> callback) override;
   std::unique_ptr<Link> connect(const Address& address) override;

@@ -20,7 +20,6 @@ namespace comove::log {
 namespace {
 
 constexpr const char* kStream = "even";
-constexpr std::size_t kMaxPendingBytes = 16 << 10;
 constexpr Index kEnd = std::numeric_limits<Index>::max();
 
 std::size_t rank_at(const std::string& host) { return std::stoul(host.substr(1)); }
@@ -67,8 +66,8 @@ class LogCluster::Process final : public Role, public Listener {
 
   Index append() {
     if (!leading_) return 0;
-    const std::string payload = fmt::format("<{}>{}", ++cluster_.serial_,
-                                            std::string(cluster_.world_.random().below(200), '.'));
+    const std::size_t length = cluster_.world_.random().below(200) + cluster_.entry_padding;
+    const std::string payload = fmt::format("<{}>{}", ++cluster_.serial_, std::string(length, '.'));
     const std::int64_t number = next_number_++;
     return log_->append(payload,
                         number % 2 == 0 ? std::optional(Mark{kStream, number}) : std::nullopt);
@@ -123,7 +122,7 @@ class LogCluster::Process final : public Role, public Listener {
       const Index last = cluster_.truth_.empty() ? 0 : cluster_.truth_.rbegin()->first;
       if (last > excused) cluster_.audit(last);
     }
-    if (!cluster_.load_period || log_->pending_bytes() > kMaxPendingBytes) return;
+    if (!cluster_.load_period || log_->pending_bytes() > cluster_.max_pending_bytes) return;
     const double mean = to_millis(5ms) / to_millis(*cluster_.load_period);
     for (auto n = static_cast<int>(mean + cluster_.world_.random().unit()); n > 0; --n) append();
   }

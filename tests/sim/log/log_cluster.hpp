@@ -123,6 +123,10 @@ class LogCluster {
 
   /// While set, every replica that believes it leads appends about this often.
   std::optional<Duration> load_period = 5ms;
+  /// Each entry is this much longer than it needs to be.
+  std::size_t entry_padding = 0;
+  /// A leader appends no more while this much is yet to be applied.
+  std::size_t max_pending_bytes = 16 << 10;
   /// How many appends followers have passed on to each other.
   int passed_on = 0;
   /// The share of entries whose durability is checked, which is slow.

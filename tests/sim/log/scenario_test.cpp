@@ -121,18 +121,20 @@ std::uint64_t delay_the_leader(LogCluster& cluster, Duration delay, Duration dur
 }
 
 TEST_F(Scenario, TheLeadStopsGoingRoundIfLeadingIsWhatMakesAReplicaSlow) {
-  start(5, Config{});
+  start(5, Config{.trial = 1h});  // No short patience, so a step in the delay is no silence.
   cluster->load_period = 50ms;
-  EXPECT_EQ(delay_the_leader(*cluster, 20ms, 70s), 7U);  // After 0, 1, 3, 7, 15, 31 and 63 s.
-
-  // The spacing is now a minute, but holds back neither a stalled leader nor a far slower one.
-  leader = cluster->settle();
-  cluster->machine(leader).conditions.lanes_stalled = true;
-  ASSERT_TRUE(is_replaced_within(1500ms));
-  cluster->machine(leader).conditions = {};
+  EXPECT_EQ(delay_the_leader(*cluster, 20ms, 70s), 1U);
   EXPECT_EQ(delay_the_leader(*cluster, 50ms, 2s), 0U);
+  cluster->machine(cluster->settle()).pause(400ms);
+  EXPECT_EQ(delay_the_leader(*cluster, 20ms, 10s), 1U) << "only the election";
+
+  // The brake holds back neither a far slower leader nor a stalled one.
   leader = cluster->settle();
   cluster->network().conditions.extra_delay[LogCluster::host(leader)] = 100ms;
+  ASSERT_TRUE(is_replaced_within(1500ms));
+  cluster->network().conditions = {};
+  leader = cluster->settle();
+  cluster->machine(leader).conditions.lanes_stalled = true;
   EXPECT_TRUE(is_replaced_within(1500ms));
 }
 

@@ -137,13 +137,24 @@ TEST_P(Steadiness, TheLeadPassesOverThoseThatAilOrAreFarOff) {
   EXPECT_EQ(leader, others[1]);
 }
 
+TEST_P(Steadiness, AnElectionPassesOverTheNextInTurnIfThatAils) {
+  const std::size_t next = followers().front();
+  afflict(Ailment::kStalls, next);
+  world.run_for(3s);
+  cluster.load_period.reset();  // The longest log would win, whoever had it.
+  world.run_for(100ms);
+  cluster.machine(leader).kill();
+  EXPECT_TRUE(moves_within(150ms));
+  EXPECT_NE(leader, next);
+}
+
 TEST_P(Steadiness, TheLeadSettlesIfItIsLeadingThatMakesAMachineStall) {
   int moves = 0;
   for (int turn = 0; turn < 240; ++turn) {
     afflict(Ailment::kStalls, leader, 500ms);
     moves += moves_within(500ms) ? 1 : 0;
   }
-  EXPECT_THAT(moves, testing::AllOf(testing::Ge(2), testing::Le(9)));
+  EXPECT_THAT(moves, testing::AllOf(testing::Ge(1), testing::Le(2)));
 }
 
 TEST_P(Steadiness, OnlyTheReplicaThatAilsIsNamedAndOnlyForItsCause) {

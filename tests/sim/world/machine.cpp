@@ -121,7 +121,11 @@ void Machine::run_ready() {
     const auto action = std::move(ready_.front());
     ready_.pop_front();
     run_guarded(action);
-    keep_busy(conditions.slowness);
+    const auto taken =
+        std::chrono::duration_cast<Duration>(conditions.slowness / (1 - conditions.core_lost));
+    thread_time_.running += conditions.slowness;
+    thread_time_.waiting += taken - conditions.slowness;
+    keep_busy(taken);
   }
   wake_pending_ = !ready_.empty();
   if (!wake_pending_) return;

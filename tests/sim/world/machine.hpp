@@ -23,6 +23,8 @@ class Machine final : public Env {
     Duration clock_error{0};
     /// The machine is busy this long after every callback.
     Duration slowness{0};
+    /// It waits for a core for this share of that time, which grows accordingly.
+    double core_lost = 0;
     /// What after(0) costs, standing for a slice of computation.
     Duration slice = 200us;
     /// A lane's job takes up to this long, and one in twenty up to ten times as long.
@@ -69,6 +71,7 @@ class Machine final : public Env {
   Instant now() const override;
   UnixNanos wall_clock() const override;
   Duration stood_still() override;
+  ThreadTime thread_time() override { return thread_time_; }
   std::uint64_t entropy() override;
   Handle after(Duration delay, std::function<void()> callback) override;
   std::unique_ptr<Link> connect(const Address& address) override;
@@ -96,6 +99,7 @@ class Machine final : public Env {
   /// All pauses so far, and the end of the last.
   Duration still_{0};
   Duration still_until_{0};
+  ThreadTime thread_time_;
   /// Callbacks that are due and wait for a pause to end.
   std::deque<std::function<void()>> ready_;
   bool wake_pending_ = false;

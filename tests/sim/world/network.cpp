@@ -30,7 +30,8 @@ class Network::End : public std::enable_shared_from_this<End> {
   void carry(wire::Frame frame, Duration extra = Duration{0}) {
     if (closed) return;
     waiting_bytes += frame ? frame->size() : 0;
-    const Duration delay = network_.draw_delay(peer_host, machine.host(), &lost_frames) + extra;
+    const Duration delay = network_.draw_delay(peer_host, machine.host(), &lost_frames) + extra +
+                           network_.enqueue(peer_host, frame ? frame->size() : 0);
     inbox_.push_back({world_.elapsed() + delay, std::move(frame)});
     pump();
   }
@@ -255,6 +256,15 @@ Duration Network::draw_delay(const std::string& from, const std::string& to,
     if (host == from || host == to) delay += extra;
   }
   return conditions.distance ? delay + conditions.distance(from, to) : delay;
+}
+
+Duration Network::enqueue(const std::string& from, std::size_t bytes) {
+  const auto rate = conditions.bytes_per_s.find(from);
+  if (rate == conditions.bytes_per_s.end()) return {};
+  Duration& drains_at = drains_at_[from];
+  drains_at = std::max(drains_at, world_.elapsed()) +
+              std::chrono::duration_cast<Duration>(1.0s * bytes / rate->second);
+  return drains_at - world_.elapsed();
 }
 
 std::shared_ptr<Network::End> Network::make_end(Machine& machine, std::size_t max_frame_bytes) {

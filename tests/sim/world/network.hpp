@@ -31,6 +31,8 @@ class Network {
     std::map<std::string, double> extra_loss;
     /// Added to all that a host sends or receives.
     std::map<std::string, Duration> extra_delay;
+    /// All that such a host sends waits in one queue of any depth, and leaves at this rate.
+    std::map<std::string, double> bytes_per_s;
     /// If set, what is added on the way from one host to another, as between zones.
     std::function<Duration(const std::string& from, const std::string& to)> distance;
   };
@@ -65,11 +67,14 @@ class Network {
   /// Counts in `losses` if that includes a retransmission.
   Duration draw_delay(const std::string& from, const std::string& to,
                       std::uint64_t* losses = nullptr);
+  /// How long those bytes take to leave the host.
+  Duration enqueue(const std::string& from, std::size_t bytes);
   std::shared_ptr<End> make_end(Machine& machine, std::size_t max_frame_bytes);
 
   World& world_;
   std::set<std::pair<std::string, std::string>> cuts_;
   std::set<std::string> isolated_;
+  std::map<std::string, Duration> drains_at_;
   std::map<Address, std::weak_ptr<OnAccept>> listeners_;
   std::map<std::string, std::vector<std::weak_ptr<End>>> ends_;
 };

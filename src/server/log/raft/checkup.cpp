@@ -6,12 +6,19 @@
 namespace comove::log {
 namespace {
 
-constexpr Duration kReviewPeriod = 100ms;
 /// A peer that answers no probe in this many is absent.
 constexpr int kReviewsToLive = 5;
 constexpr Duration kReadingLife = 2s;
 /// A new link has too few probes for a share, so it counts as having had this many.
 constexpr double kLeastProbes = 300;
+/// A loop that runs or waits to run for this share of the time has fallen behind its input.
+constexpr double kFullLoop = 0.85;
+/// A leader that has really failed is still replaced before a result is late.
+constexpr Duration kMostReluctance = 600ms;
+
+double share(const Trail& seconds, Trail::Span span) {
+  return std::min<double>(seconds.sum(span) / ((span.from - span.to) / 1.0s), 1.0);
+}
 
 float to_seconds(Duration duration) { return static_cast<float>(duration / 1.0s); }
 
@@ -34,6 +41,9 @@ Checkup::Checkup(Env& env, const Membership& members, const Peers& peers)
       members_(members),
       peers_(peers),
       stillness_(env),
+      noted_thread_time_(env.thread_time()),
+      running_s_(env, kVitalsSpan),
+      waiting_s_(env, kVitalsSpan),
       syncs_s_(env, kVitalsSpan),
       ways_(wire::kMaxSeats, Way(env)),
       presence_(env),
@@ -58,6 +68,9 @@ void Checkup::hear_probe(std::size_t peer, const wire::ClockProbe& answer) {
 
 void Checkup::review() {
   if (const auto sync = std::exchange(quickest_sync_, std::nullopt)) syncs_s_.add(*sync / 1.0s);
+  const Env::ThreadTime earlier = std::exchange(noted_thread_time_, env_.thread_time());
+  running_s_.add((noted_thread_time_.running - earlier.running) / 1.0s);
+  waiting_s_.add((noted_thread_time_.waiting - earlier.waiting) / 1.0s);
   std::size_t present = 0;
   for (const std::size_t peer : peers_.ranks()) {
     review(peer, ways_[peer]);
@@ -74,6 +87,14 @@ void Checkup::review() {
     (at_best_.*each.set_figure)(best);
     (at_worst_.*each.set_figure)(std::max((best + worst) / 2, each.of(usual)));
   }
+  at_best_.set_still(std::clamp(usual.still(), at_best_.still() * 2 / 3, at_best_.still()));
+  // A follower's loop is seldom full, but it would be if it led.
+  at_worst_.set_still(std::max(kept_from_running({2s}), kept_from_running({kVitalsSpan})));
+
+  const double lost = std::min(kept_from_running({1s}), kept_from_running({2s, 1s}));
+  // It is 130 ms at a quarter of the time, and the most from 60% on.
+  const double part = lost / std::max(1.5 * (1 - lost), lost);
+  reluctance_ = std::chrono::duration_cast<Duration>(part * kMostReluctance);
 }
 
 void Checkup::review(std::size_t peer, Way& way) {
@@ -99,9 +120,15 @@ float Checkup::majority_loss() const {
   return losses.size() > half ? losses[half] : 0;
 }
 
+float Checkup::kept_from_running(Trail::Span span) const {
+  return std::max(stillness_.share(span), static_cast<float>(share(waiting_s_, span)));
+}
+
 wire::Vitals Checkup::vitals(Trail::Span span) const {
   wire::Vitals vitals;
-  vitals.set_still(stillness_.share(span));
+  // The busiest loop waits the most, so that counts only where it keeps the loop from keeping up.
+  const bool is_full = share(running_s_, span) + share(waiting_s_, span) >= kFullLoop;
+  vitals.set_still(is_full ? kept_from_running(span) : stillness_.share(span));
   vitals.set_sync_s(static_cast<float>(syncs_s_.mean(span)));
   vitals.set_loss(loss_);
   vitals.set_absences(static_cast<float>(presence_.absences.sum({kAbsenceSpan})));

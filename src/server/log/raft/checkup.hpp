@@ -17,18 +17,24 @@ namespace comove::log {
 /// more to do (journal/health-chooses-the-leader.md).
 class Checkup {
  public:
+  static constexpr Duration kReviewPeriod = 100ms;
+
   Checkup(Env& env, const Membership& members, const Peers& peers);
 
   void note_sync(Duration taken);
   void hear_probe(std::size_t peer, const wire::ClockProbe& answer);
 
-  /// What it has been in both of the last two seconds. A leader is judged by this.
+  /// What it has been in both of the last two seconds. A leader is judged by this. Stalls count for
+  /// a third less until they have lasted.
   const wire::Vitals& at_best() const { return at_best_; }
-  /// The share of kVitalsSpan for which its machine has stood still.
-  float usual_stillness() const { return stillness_.share({kVitalsSpan}); }
   /// The worse of those two seconds and of kVitalsSpan. A successor is judged by this, so one that
   /// has ailed must be well for a while before it is trusted again.
   const wire::Vitals& at_worst() const { return at_worst_; }
+
+  /// For how long a leader must be silent before this replica stands. One that is kept from its
+  /// core would lead no better, and the leader may only be waiting for the same cores
+  /// (journal/shedding.md). One pause, however long, leaves it at zero.
+  Duration reluctance() const { return reluctance_; }
 
   void describe(wire::NodeStatus& status) const;
 
@@ -68,6 +74,8 @@ class Checkup {
   void review(std::size_t peer, Way& way);
   /// The least loss with which a majority is reached.
   float majority_loss() const;
+  /// The share of the time for which the machine stood still, or else kept the loop from a core.
+  float kept_from_running(Trail::Span span) const;
   /// Only the first two figures depend on the span.
   wire::Vitals vitals(Trail::Span span) const;
 
@@ -75,6 +83,9 @@ class Checkup {
   const Membership& members_;
   const Peers& peers_;
   Stillness stillness_;
+  Env::ThreadTime noted_thread_time_;
+  Trail running_s_;
+  Trail waiting_s_;
   /// Since the last review. A busy or stalled loop hears late of some syncs, but not of all.
   std::optional<Duration> quickest_sync_;
   Trail syncs_s_;
@@ -84,6 +95,7 @@ class Checkup {
   float loss_ = 0;
   wire::Vitals at_best_;
   wire::Vitals at_worst_;
+  Duration reluctance_{};
   Handle timer_;
 };
 

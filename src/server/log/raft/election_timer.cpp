@@ -125,6 +125,11 @@ bool ElectionTimer::is_hurrying() const {
   return patience_ < config_.election_timeout && env_.now() < heard_at_ + config_.election_timeout;
 }
 
+Duration ElectionTimer::own_turn() const {
+  const int others = static_cast<int>(members_.voters().count()) - 1;
+  return patience_ / 4 * (place_of(config_.rank) + (goes_last_ ? others : 0));
+}
+
 int ElectionTimer::place_of(std::size_t rank) const {
   const Voters voters = members_.voters();
   int place = 0;

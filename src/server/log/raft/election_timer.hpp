@@ -45,6 +45,9 @@ class ElectionTimer {
   /// The rival that has just had our pre-vote, and to which we leave the field.
   std::optional<std::size_t> giving_way_to() const;
 
+  /// While this is set, the replica lets all the others have their turns first.
+  void go_last(bool goes_last) { goes_last_ = goes_last; }
+
   /// This process was not running, so the silence was its own.
   void excuse(Duration pause);
 
@@ -72,7 +75,7 @@ class ElectionTimer {
   bool is_hurrying() const;
   /// How many turns come before that of `rank`.
   int place_of(std::size_t rank) const;
-  Duration own_turn() const { return patience_ / 4 * place_of(config_.rank); }
+  Duration own_turn() const;
 
   Env& env_;
   const Config& config_;
@@ -81,6 +84,7 @@ class ElectionTimer {
   Random random_;
   Slack slack_{config_.election_timeout};
   Term heard_term_ = 0;
+  bool goes_last_ = false;
   std::size_t last_leader_;
   bool leader_is_gone_ = true;
   Duration patience_;

@@ -2,40 +2,38 @@
 
 #include <optional>
 
-#include "log/raft/peer_health.hpp"
+#include "log/raft/slowness.hpp"
 
 namespace comove::log {
 
-/// Spaces out the hand-overs that slowness causes, since on an overloaded machine it is leading
-/// that makes a replica slow. Each is announced to all replicas, so the spacing is the cluster's:
-/// it doubles while successors turn out slow too, and shrinks once they last. It is dropped if a
-/// leader stays slow as a follower, since leading was then not the cause.
+/// Keeps the lead from going round when it is leading that makes a replica slow.
+///
+/// A leader that hands over for slowness tells all replicas how slow it was. Its successors then
+/// stay, unless they are far slower still. That ends once the leader has been well for a while, or
+/// if the old one stays slow as a follower, since leading was then not the cause.
 class HandoverBrake {
  public:
-  static constexpr Duration kMinSpacing = 1s;
+  HandoverBrake(Env& env, const Slowness& slowness) : env_(env), slowness_(slowness) {}
 
-  HandoverBrake(Env& env, const PeerHealth& health) : env_(env), health_(health) {}
-
-  /// A leader that is far slower than all those before it need wait only for kMinSpacing.
   bool holds() const;
+  /// The leader is slow, or new, and so has yet to be well for a while.
+  void prolong() { prolonged_at_ = env_.now(); }
 
   /// Notes a hand-over of this replica's, and returns what to tell the others.
   wire::LogSlowLead apply();
-  void hear(std::size_t peer, const wire::LogSlowLead& lead);
+  void hear(std::optional<std::size_t> peer, const wire::LogSlowLead& lead);
 
-  /// For the leader. Drops the spacing if the last hand-over has proved right, and then returns
-  /// true, once.
-  bool release_if_vindicated();
+  /// For the leader. Returns true, once, when the brake has come off.
+  bool release_if_due();
 
  private:
-  void note(const wire::LogSlowLead& lead);
-
   Env& env_;
-  const PeerHealth& health_;
-  std::optional<Instant> applied_at_;
-  Duration spacing_{};
-  Duration slowest_{};
-  /// Who handed over last, until it has been looked at as a follower.
+  const Slowness& slowness_;
+  /// Set while the brake is on.
+  std::optional<Duration> slowest_;
+  Instant applied_at_{};
+  Instant prolonged_at_{};
+  /// Who handed over, until it has been looked at as a follower.
   std::optional<std::size_t> suspect_;
 };
 

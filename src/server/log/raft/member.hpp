@@ -22,6 +22,7 @@
 #include "log/raft/peer_health.hpp"
 #include "log/raft/pledges.hpp"
 #include "log/raft/shipper.hpp"
+#include "log/raft/slowness.hpp"
 #include "log/raft/sorter.hpp"
 #include "log/raft/spacing.hpp"
 #include "log/raft/usher.hpp"
@@ -161,7 +162,6 @@ class Member {
   enum class Successor {
     kAny,
     kFarQuicker,
-    kSteadier,
     /// It finds a majority sound.
     kWithMajority,
   };
@@ -213,6 +213,8 @@ class Member {
   bool is_between_closes() const;
   void announce(wire::LogSlowLead lead);
   bool is_such(std::size_t peer, Successor wanted) const;
+  /// Whether it is far slower than some follower that could lead.
+  bool is_outclassed() const;
   /// False if no such follower can take over.
   bool start_handover(Successor wanted);
 
@@ -232,7 +234,8 @@ class Member {
   std::uint64_t wanted_round_ = 0;
   PeerHealth health_;
   Checkup checkup_{env_, members_, peers_};
-  HandoverBrake brake_;
+  Slowness slowness_{env_, health_, checkup_};
+  HandoverBrake brake_{env_, slowness_};
   Vetting vetting_{store_};
   Gate gate_;
   Pledges pledges_{store_, config_.rank};
@@ -250,6 +253,8 @@ class Member {
   ElectionTimer timer_;
   /// The leader's present silence has been put down once to a pause of our own.
   bool excused_ = false;
+  /// Its link has closed, which is no effect of overload.
+  bool has_leader_hung_up_ = false;
   Cadence cadence_;
   Ballot ballot_;
   /// Waits here, with its sender, until the entries that were sent before it are on disk. It may
@@ -264,7 +269,6 @@ class Member {
 
   /// The term that this replica leads, or 0.
   Term led_term_ = 0;
-  Instant elected_at_{};
   std::map<std::size_t, Shipper> shippers_;
   Dispatcher dispatcher_{env_, config_, health_};
   Spacing spacing_;

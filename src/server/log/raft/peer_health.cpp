@@ -9,9 +9,6 @@ namespace {
 
 /// Round trips remembered for each peer.
 constexpr std::size_t kSamples = 3;
-/// A change of leader is not worth a smaller gain.
-constexpr Duration kMinGain = 25ms;
-constexpr int kMinRatio = 3;
 /// One quick probe in this many election timeouts shows that the leader's queues drain.
 constexpr int kProbeTimeouts = 4;
 /// A leader whose entries wait longer than this is slow, whatever its probes say.
@@ -20,8 +17,6 @@ constexpr Duration kMaxQueueing = 400ms;
 constexpr int kSilentTimeouts = 6;
 /// Several polls in a row are missed in this time. A person is told of it, so it must not flicker.
 constexpr int kUnheardTimeouts = 14;
-
-bool far_exceeds(Duration slow, Duration quick) { return (slow - kMinGain) / kMinRatio > quick; }
 
 }  // namespace
 
@@ -102,11 +97,6 @@ Duration PeerHealth::majority_round_trip(Case which) const {
   return times.size() > half ? times[half] : Duration{};
 }
 
-Duration PeerHealth::round_trip() const {
-  const Duration worst = majority_round_trip(Case::kWorst);
-  return worst > Duration{} ? worst + strain_.reluctance() : worst;
-}
-
 Duration PeerHealth::farthest() const {
   Duration farthest{};
   for (std::size_t peer = 0; peer < members_.seats(); ++peer) {
@@ -114,26 +104,6 @@ Duration PeerHealth::farthest() const {
     farthest = std::max(farthest, std::ranges::min(peers_[peer].round_trips));
   }
   return farthest;
-}
-
-bool PeerHealth::is_far_quicker(std::size_t peer) const {
-  const Duration theirs(recent(peer) != nullptr ? recent(peer)->round_trip_ns() : 0);
-  return theirs > Duration{} && is_far_slower_than(theirs);
-}
-
-bool PeerHealth::is_far_slower_than(Duration round_trip) const {
-  return far_exceeds(majority_round_trip(Case::kBest), round_trip);
-}
-
-bool PeerHealth::is_far_off(std::size_t peer) const {
-  const Duration theirs(last(peer).round_trip_ns());
-  return theirs == Duration{} || far_exceeds(theirs, majority_round_trip(Case::kBest));
-}
-
-bool PeerHealth::is_far_slower(std::size_t peer) const {
-  const wire::LogAnswer* answer = recent(peer);
-  return answer == nullptr || answer->is_ailing() ||
-         far_exceeds(Duration(answer->round_trip_ns()), round_trip());
 }
 
 bool PeerHealth::is_left_with_failing_disks() const {

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "log/membership.hpp"
-#include "log/raft/strain.hpp"
 
 namespace comove::log {
 
@@ -24,7 +23,7 @@ class PeerHealth {
   /// Any message has come from the peer.
   void note_life(std::size_t peer) { peers_[peer].alive_at = env_.now(); }
   void hear_probe(std::size_t peer, Instant sent);
-  /// Probes count if they were sent since then. A newer leader has too few to be judged by.
+  /// Probes count if they were sent since then.
   Instant oldest_probe() const;
 
   /// The peer's last answer, or null if it has fallen silent.
@@ -42,23 +41,12 @@ class PeerHealth {
   bool is_heard_by(std::size_t peer) const { return !peers_[peer].misses_us; }
 
   /// How long this replica has lately taken, at worst, to hear back from a majority. A slow network
-  /// and a busy thread both show here, and so does its reluctance. Zero if unknown.
-  Duration round_trip() const;
+  /// and a busy thread both show here. Zero if unknown.
+  Duration round_trip() const { return majority_round_trip(Case::kWorst); }
+  Duration round_trip_at_best() const { return majority_round_trip(Case::kBest); }
 
   /// The round trip to the farthest voter that answers, at its best. An election may need that one.
   Duration farthest() const;
-
-  Strain& strain() { return strain_; }
-  const Strain& strain() const { return strain_; }
-
-  /// Whether `peer` at its worst reaches a majority so much sooner than we do at our best that it
-  /// should lead instead.
-  bool is_far_quicker(std::size_t peer) const;
-  bool is_far_slower_than(Duration round_trip) const;
-  /// Whether `peer` at its worst reaches a majority far later than we do at our best.
-  bool is_far_off(std::size_t peer) const;
-  /// Whether `peer` is silent, ails, or reaches a majority far later than we do.
-  bool is_far_slower(std::size_t peer) const;
 
   /// Whether those that answer are a majority with this replica only by counting some that cannot
   /// store. They keep a leader in office that can commit nothing.
@@ -89,7 +77,6 @@ class PeerHealth {
   const Config& config_;
   const Membership& members_;
   std::vector<Peer> peers_;
-  Strain strain_;
 };
 
 }  // namespace comove::log
