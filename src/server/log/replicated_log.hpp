@@ -100,6 +100,8 @@ struct Config {
   Duration excuse_after = 1s;
   /// With this much on its way to each follower, a leader of five has two of them pass entries on.
   std::size_t queued_bytes = 256 << 10;
+  /// So it does while it takes this much, since sending then costs it a good part of a core.
+  std::size_t busy_bytes_per_s = 8 << 20;
   /// It does not for this long after some were lost on that way.
   Duration carriers_rest = 3s;
   /// Only while the log has no archive.
@@ -247,6 +249,10 @@ class ReplicatedLog {
 
   /// Bytes appended but not yet applied. The caller bounds this, by not appending.
   virtual std::size_t pending_bytes() const = 0;
+
+  /// Whether any of those entries has a mark of a stream other than Config::carried_stream. Seals
+  /// and results do, and screens wait for them.
+  virtual bool has_urgent_entries() const = 0;
 
   /// Stores, in the background, the listener's state after applying `index`. Every replica saves
   /// its own. A restart replays from the latest, so save one every few seconds. Retention keeps
