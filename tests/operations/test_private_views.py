@@ -38,6 +38,14 @@ def newest(ask_as, view):
     return wait_for(lambda: (got := ask_as("GET", f"/v1/latest?view={view}"))[0] == 200 and got[1])
 
 
+def read_until(stream, text):
+    read = b""
+    while text not in read:
+        read += (more := stream.recv(1 << 20))
+        assert more, "the stream has ended"
+    return read
+
+
 def test_a_private_view_is_like_none_and_its_name_is_free(cluster):
     ann, bob = user(cluster, "ann"), user(cluster, "bob")
     theirs = ann("PUT", "/v1/views/desk", {"symbols": ENERGY})[1]["id"]
@@ -238,8 +246,12 @@ def test_a_publisher_that_is_cut_off_from_the_log_serves_nothing_private(cluster
         wait_for(lambda: ask(cluster, "GET", path, hal.token).status == 200)
     stream = open_stream(cluster, publishers(cluster)[0], hal.token, "?view=own")
     with frozen(cluster.nodes("gateway")[1:]):
-        await_end(stream)
+        read_until(stream, b'"no quorum"')
         for path in paths:
+            wait_for(lambda: ask(cluster, "GET", path, hal.token).status != 200)
             response = ask(cluster, "GET", path, hal.token)
             assert response.status == 503 and "XOM" not in response.body
+        assert b"XOM" not in read_until(stream, b"heartbeat")
+    with stream:
+        read_until(stream, b"XOM")
     wait_for(lambda: newest(hal, "own")["version"] > version)

@@ -36,39 +36,48 @@ class Service:
     stale_since: float = 0
     current_since: float = math.inf
     """When it brought its first message, or was last stale."""
-    had_result: bool = False
+    newest: int = 0
+    """The version of its last result."""
 
     def note(self, message: Incoming, now: float) -> None:
         self.current_since = now if self.stale else min(self.current_since, now)
         if isinstance(message, Groups):
-            self.stale, self.had_result = "", True
+            self.stale, self.newest = "", message.version
         elif isinstance(message, Stale):
             if not self.stale:
                 self.stale_since = now
             self.stale = message.reason or "stale"
 
+    @property
+    def has_lost_log(self) -> bool:
+        return self.stale == "no quorum" and self.newest > 0
+
     def is_in_doubt(self, now: float) -> bool:
         """Whether another publisher might do better. None can if the log lacks quotes or graphs."""
         if self.stale in ("", "no quotes", "no graph"):
             return False
-        has_lost_log = self.stale == "no quorum" and self.had_result
-        return has_lost_log or now - self.stale_since > STALE_PATIENCE_S
+        return self.has_lost_log or now - self.stale_since > STALE_PATIENCE_S
 
-    def does_better(self, now: float) -> bool:
-        # When results return, one publisher is always a little ahead of the other.
-        return not self.stale and now - self.current_since > STALE_MARGIN_S
+    def is_beaten_by(self, other: "Service", now: float) -> bool:
+        # As results stop or return, one publisher is always a little ahead of the other.
+        has_lasted = now - max(other.current_since, self.stale_since) > STALE_MARGIN_S
+        return not other.stale and (has_lasted or self.has_lost_log and other.newest > self.newest)
 
 
 def should_move(link: int, services: dict[int, dict[str, Service]], now: float) -> bool:
-    """Whether to leave the link's publisher: all its views are in doubt, and it has lost the log or
-    another does better with one of them. So a subscriber keeps its links through the night.
+    """Whether to leave the link's publisher. All its views must be in doubt, and another link must
+    do better with one of them, so a subscriber keeps its links through the night. Only the second
+    link goes to look for the log.
 
     `services` has those of each open link, by view.
     """
-    own = services[link].values()
-    return all(each.is_in_doubt(now) for each in own) and (
-        any(each.stale == "no quorum" for each in own)
-        or any(each.does_better(now) for views in services.values() for each in views.values()))
+    own = services[link]
+    if not all(each.is_in_doubt(now) for each in own.values()):
+        return False
+    if link > 0 and any(each.stale == "no quorum" for each in own.values()):
+        return True
+    return any(own[view].is_beaten_by(other[view], now)
+               for other in services.values() for view in own)
 
 
 @dataclass

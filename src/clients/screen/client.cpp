@@ -394,7 +394,10 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
   slot.publisher = next_publisher(zones_, slot.publisher, taken_beside(link), ++slot.failures);
   const bool all_tried = slot.failures > publishers - options_.links;
   slot.is_adrift = all_tried && !was_listening && !is_trying_two();
-  slot.retry = env_.after(all_tried ? retry_pause() : 0s, [this, link] { dial_in_turn(link); });
+  slot.awaits_log = all_tried && slots_.size() == 2 && merger_.lacks_log(1 - link);
+  const Duration pause =
+      (all_tried ? retry_pause() : 0s) + (slot.awaits_log ? Merger::kStalePatience : 0s);
+  slot.retry = env_.after(pause, [this, link] { dial_in_turn(link); });
   dial_held();
   if (!handlers_.on_close) {
     return;
@@ -404,6 +407,15 @@ void Client::drop(std::size_t link, std::string_view reason, bool refused) {
     return handlers_.on_close(refuser, why, true);
   }
   handlers_.on_close(failed, reason, false);
+}
+
+/// A list view's screens would otherwise be spread over all publishers, which must all hear it.
+void Client::go_home_after_outage(std::size_t link) {
+  Slot& slot = slots_[link];
+  if (!slot.awaits_log || merger_.lacks_log(1 - link)) return;
+  slot.awaits_log = slot.is_adrift = false;
+  if (slots_[1 - link].publisher != slot.home) slot.publisher = slot.home;
+  slot.retry = env_.after(retry_pause(), [this, link] { dial_in_turn(link); });
 }
 
 void Client::probe(std::size_t link) {
@@ -429,6 +441,7 @@ void Client::check() {
   const bool has_spare = options_.publishers.size() > options_.links;
   for (std::size_t link = 0; link < slots_.size(); ++link) {
     if (!slots_[link].connection) {
+      go_home_after_outage(link);
       continue;
     }
     if (slots_[link].connection->is_queued()) merger_.queued(link);

@@ -88,6 +88,8 @@ class Client {
     bool is_up = false;
     /// It has found no publisher listening, so where it is now is chance.
     bool is_adrift = false;
+    /// No publisher has the log, so it tries them slowly until the other link's has.
+    bool awaits_log = false;
     /// It is to dial once no other link is calling.
     bool is_held = false;
     /// A screen with one link has a second slot, which is mostly unused.
@@ -119,6 +121,7 @@ class Client {
   /// The monotonic clock with the wall clock's forward jumps. If that was merely set, results are
   /// taken for late until a publisher has told the time again.
   Instant read_clock();
+  void go_home_after_outage(std::size_t link);
   void notice_pause();
   void check();
 

@@ -1,7 +1,9 @@
 #include "screen/merger.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
+
 #include "wire/versions.hpp"
 
 namespace comove::screen {
@@ -67,7 +69,7 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
   std::vector<Message> shown;
   switch (message.type) {
     case Message::Type::kResult:
-      state.had_result = true;
+      state.newest = message.to;
       if (std::exchange(state.stale, std::nullopt)) state.current_since = now;
       if (!covered_ || message.to > *covered_) {
         correct_age(state, message, now);
@@ -250,14 +252,23 @@ bool Merger::is_in_doubt(std::size_t link, Instant now) const {
          now - state.stale_since > kStalePatience;
 }
 
+bool Merger::lacks_log(std::size_t link) const {
+  return links_.at(link).open && links_.at(link).stale == "no quorum";
+}
+
 bool Merger::should_move(std::size_t link, Instant now) const {
   const LinkState& state = links_.at(link);
-  if (state.stale == "no quorum") return state.had_result || is_in_doubt(link, now);
-  // When results return, one publisher is always a little ahead of the other.
-  const auto does_better = [&](const LinkState& other) {
-    return other.open && !other.stale && now - other.current_since > kStaleMargin;
-  };
-  return is_in_doubt(link, now) && std::ranges::any_of(links_, does_better);
+  const bool has_lost_log = lacks_log(link) && state.newest != Version{};
+  if (!has_lost_log && !is_in_doubt(link, now)) return false;
+  const bool is_last =
+      std::ranges::all_of(links_ | std::views::drop(link + 1), &LinkState::is_unused);
+  if (lacks_log(link) && is_last) return true;
+  // As results stop or return, one publisher is always a little ahead of the other.
+  return std::ranges::any_of(links_, [&](const LinkState& other) {
+    return other.open && !other.stale &&
+           ((has_lost_log && other.newest > state.newest) ||
+            now - std::max(other.current_since, state.stale_since) > kStaleMargin);
+  });
 }
 
 }  // namespace comove::screen

@@ -85,8 +85,11 @@ class Merger {
   /// Whether it has long been stale, for a reason that may be its own.
   bool is_in_doubt(std::size_t link, Instant now) const;
 
-  /// Whether to leave it for another publisher: it has lost the log, or it is in doubt and another
-  /// link's is not stale. So a screen keeps its links through the night.
+  /// Whether it says that it has no quorum.
+  bool lacks_log(std::size_t link) const;
+
+  /// Whether to leave it for another publisher. That takes another link which does better, so a
+  /// screen keeps its links through the night. Only the last link in use goes to look for the log.
   bool should_move(std::size_t link, Instant now) const;
 
   /// Whether the link can follow a publisher's advice now: all others are serving meanwhile.
@@ -98,7 +101,7 @@ class Merger {
     Instant heard;
     Duration patience = kMaxSilence;
     bool open = false;
-    bool had_result = false;
+    Version newest;  ///< Of its results.
     bool astray = false;
     bool is_unused = false;
     /// The publisher's reason, while it says that it is stale.

@@ -505,7 +505,10 @@ void Api::open_stream(const Target& target, const std::vector<Choice>& choices,
   };
   // The watch lasts for as long as a subscription holds this.
   const auto who = std::make_shared<const users::Caller>(caller.who);
-  const users::Registry::Lease lease = access_.registry().watch(who, *who, allows, caller.hang_up);
+  std::function<Instant()> known_at;
+  if (!lists.empty()) known_at = [this] { return views_.known_at(); };
+  const users::Registry::Lease lease =
+      access_.registry().watch(who, *who, allows, caller.hang_up, known_at);
   for (const Choice& choice : choices) {
     const std::size_t place = subscriptions.size();
     const auto readable = [who, id = choice.view](const wire::ListView* list) {

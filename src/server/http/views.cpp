@@ -87,6 +87,17 @@ Jobs& Views::jobs() {
   return *jobs_;
 }
 
+Instant Views::known_at() {
+  constexpr Duration kPeriod = 300ms;
+  if (env_.now() >= confirming_since_ + kPeriod) {
+    confirming_since_ = env_.now();
+    // An answer that takes longer than a lease is of no use.
+    if (confirmations_.size() * kPeriod > users::Registry::kLeaseLength) confirmations_.pop_front();
+    confirmations_.push_back(catalog_->confirm([](bool) {}));
+  }
+  return catalog_->confirmed_at().value_or(Instant{});
+}
+
 std::optional<Views::Found> Views::find(const users::Caller& who, std::string_view name) const {
   Found found{id_meant(who, name)};
   if (!wire::is_name(name_of(name)) || found.id.size() > lists::kMaxNameBytes) return {};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <optional>
@@ -40,6 +41,9 @@ class Views {
     jobs().when_current(std::move(next));
   }
 
+  /// We have every change that was made before this. It stays recent while it is asked for often.
+  Instant known_at();
+
   /// What the caller means by a name or an id. Empty if it may not read that, or its history.
   std::optional<Found> find(const users::Caller& who, std::string_view name) const;
 
@@ -69,6 +73,8 @@ class Views {
   lists::Census census_;
   std::optional<CatalogClient> catalog_;
   std::optional<Jobs> jobs_;
+  Instant confirming_since_;
+  std::deque<Handle> confirmations_;
 };
 
 /// For a request that cannot be decided without the log.

@@ -217,17 +217,21 @@ void Registry::sign_out(std::span<const Caller> callers, std::function<void(bool
 
 Registry::Lease Registry::watch(std::weak_ptr<const void> alive, Caller caller,
                                 std::function<bool(const Caller&)> allows,
-                                std::function<void()> cut) {
+                                std::function<void()> cut, std::function<Instant()> known_at) {
   if (caller.is_unlimited) return nullptr;
-  watches_.push_back({std::move(alive), std::move(caller), std::move(allows), std::move(cut)});
+  watches_.push_back({std::move(alive), std::move(caller), std::move(allows), std::move(cut),
+                      std::move(known_at)});
   renew(watches_.back());
   if (!checking_) checking_ = env_.every(kCheckPeriod, [this] { check_watches(); });
   return watches_.back().lease;
 }
 
 bool Registry::renew(Watch& watch) const {
-  const bool holds = confirm(watch.caller) && watch.allows(watch.caller);
-  const std::optional<Instant> confirmed = confirmed_at();
+  bool holds = confirm(watch.caller);
+  if (watch.known_at) watch.caller.is_in_doubt = false;
+  holds = holds && watch.allows(watch.caller);
+  std::optional<Instant> confirmed = confirmed_at();
+  if (confirmed && watch.known_at) confirmed = std::min(*confirmed, watch.known_at());
   *watch.lease = holds && confirmed ? *confirmed + kLeaseLength : Instant{};
   return holds;
 }

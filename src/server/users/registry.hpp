@@ -69,9 +69,12 @@ class Registry {
   void sign_out(std::span<const Caller> callers, std::function<void(bool)> done);
 
   /// While `alive` exists, calls `cut` once the credential has ended or `allows` says no.
-  /// The lease is null for a caller that nothing limits.
+  /// The lease is null for a caller that nothing limits. If there is a `known_at`, it says when
+  /// what `allows` goes by was last confirmed, and doubt only lets the lease run out for the time
+  /// being.
   Lease watch(std::weak_ptr<const void> alive, Caller caller,
-              std::function<bool(const Caller&)> allows, std::function<void()> cut);
+              std::function<bool(const Caller&)> allows, std::function<void()> cut,
+              std::function<Instant()> known_at = {});
 
   /// See AuditTrail::record(). An open cluster has no trail, and calls `then` at once.
   void audit(const Caller& caller, Event event, std::string_view what,
@@ -96,6 +99,7 @@ class Registry {
     Caller caller;
     std::function<bool(const Caller&)> allows;
     std::function<void()> cut;
+    std::function<Instant()> known_at;
     std::shared_ptr<std::atomic<Instant>> lease = std::make_shared<std::atomic<Instant>>();
   };
 

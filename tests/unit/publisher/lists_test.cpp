@@ -248,11 +248,14 @@ TEST_F(FormerReaderTest, IsSentNoResultThatOvertakesItsDefinition) {
   EXPECT_EQ(screen.take(), "");
 }
 
-TEST_F(FormerReaderTest, IsSentNothingOnceItsCredentialHasGoneUnchecked) {
+TEST_F(FormerReaderTest, IsSentNoResultWhileItsCredentialGoesUnchecked) {
   *lease = host.now();
-  compute_to(2);
-  EXPECT_EQ(screen.take(), "");
-  EXPECT_TRUE(screen.subscription->is_unfounded());
+  compute_to(3);
+  EXPECT_EQ(screen.take(), "no quorum; ");
+  EXPECT_FALSE(screen.subscription->is_unfounded());
+  *lease = Instant::max();
+  compute_to(4);
+  EXPECT_EQ(screen.take(), "2; 3; 4; ");
 }
 
 TEST_F(ListsTest, AMessageOnASharedConnectionSaysWhichViewItIsFor) {

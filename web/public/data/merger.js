@@ -14,7 +14,7 @@
  * @property {number} patience How long it may stay silent.
  * @property {number} probed
  * @property {boolean} probing
- * @property {boolean} hadResult
+ * @property {number} newest The version of its last result, or 0.
  * @property {number} graphed The version of its last graph. They come in order.
  * @property {string | null} stale The publisher's reason, while it says that it is stale.
  * @property {number} staleSince
@@ -84,7 +84,7 @@ export class Merger {
       patience: timedOut ? Math.min(2 * last.patience, MAX_DIAL_MS) : MAX_SILENCE_MS,
       probed: -Infinity,
       probing: false,
-      hadResult: false,
+      newest: 0,
       graphed: 0,
       stale: null,
       staleSince: now,
@@ -112,7 +112,7 @@ export class Merger {
     /** @type {(Result | Graph | Skipped)[]} */
     let shown = [];
     if (message.type === "result") {
-      link.hadResult = true;
+      link.newest = message.version;
       link.stale = null;
       if (message.version > this.covered) shown = this.#take(link, message, now);
     } else if (message.type === "graph") {
@@ -194,20 +194,24 @@ export class Merger {
   }
 
   /**
-   * Whether to leave the link's publisher: it has lost the log, or it has long been stale for a
-   * reason that may be its own, and another link's is not. So a screen keeps its links all night.
+   * Whether to leave the link's publisher: that takes another link which does better, so a
+   * screen keeps its links through the night. Only the last link goes to look for the log.
    * @param {number} index
    * @param {number} now
    */
   shouldMove(index, now) {
-    const { stale, staleSince, hadResult } = this.#links[index];
+    const { stale, staleSince, newest } = this.#links[index];
     if (stale === null || stale === "no quotes" || stale === "no graph") return false;
-    const isInDoubt = now - staleSince > STALE_PATIENCE_MS;
-    if (stale === "no quorum") return hadResult || isInDoubt;
-    // When results return, one publisher is always a little ahead of the other.
+    const hasLostLog = stale === "no quorum" && newest > 0;
+    if (!hasLostLog && now - staleSince <= STALE_PATIENCE_MS) return false;
+    if (stale === "no quorum" && index === this.#links.length - 1) return true;
+    // As results stop or return, one publisher is always a little ahead of the other.
     const doesBetter = (/** @type {Link} */ other) =>
-      other.open && other.stale === null && now - other.currentSince > STALE_MARGIN_MS;
-    return isInDoubt && this.#links.some(doesBetter);
+      other.open &&
+      other.stale === null &&
+      ((hasLostLog && other.newest > newest) ||
+        now - Math.max(other.currentSince, staleSince) > STALE_MARGIN_MS);
+    return this.#links.some(doesBetter);
   }
 
   /**

@@ -151,8 +151,7 @@ std::optional<Outgoing> Subscription::notice(const Bulletin& bulletin, const wir
   return Outgoing{screen::compact(fields)};
 }
 
-std::optional<Version> Subscription::readable_after(const ListTopic& topic, Instant now) {
-  if (wish_.lease && now >= wish_.lease->load()) return {};
+std::optional<Version> Subscription::readable_after(const ListTopic& topic) {
   if (!judged_ || *judged_ != topic.definition) {
     judged_.emplace(topic.definition);
     readable_after_ = wish_.readable_after(topic.definition.get());
@@ -162,12 +161,18 @@ std::optional<Version> Subscription::readable_after(const ListTopic& topic, Inst
 
 std::optional<Outgoing> Subscription::list_news(const Bulletin& bulletin, const ListTopic* topic,
                                                 const Moment& moment) {
+  // The stream stays open, or an outage of the log would end with all screens calling at once.
+  if (wish_.lease && moment.now >= wish_.lease->load()) {
+    constexpr std::string_view kReason = "no quorum";
+    if (std::exchange(told_stale_, kReason) == kReason) return {};
+    return Outgoing{screen::stale_json(cursor_.holds, kReason)};
+  }
   const bool may_be_loading = moment.now < loaded_by_ && bulletin.has_quorum;
   const Channel nothing{1s};
   if (topic == nullptr || !bulletin.settings) {
     return may_be_loading ? std::nullopt : stale(bulletin, &nothing, moment);
   }
-  const std::optional<Version> after = readable_after(*topic, moment.now);
+  const std::optional<Version> after = readable_after(*topic);
   if (!after) {
     unfounded_ = true;
     return {};

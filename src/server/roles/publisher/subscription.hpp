@@ -91,7 +91,7 @@ class Subscription {
   /// `list` is the definition of the stream's list view, if it has one.
   std::optional<Outgoing> notice(const Bulletin& bulletin, const wire::ListView* list = nullptr);
   /// As Wish::readable_after, by the topic's definition as it is now.
-  std::optional<Version> readable_after(const ListTopic& topic, Instant now);
+  std::optional<Version> readable_after(const ListTopic& topic);
   std::optional<Outgoing> list_news(const Bulletin& bulletin, const ListTopic* topic,
                                     const Moment& moment);
   /// The next result or skip of a channel whose view is no longer in force.
