@@ -27,9 +27,9 @@ class Respite {
     step_at_ = now;
   }
 
-  void note_work(Instant began, Instant ended) {
+  void note_work(Instant began, Instant ended, int rest_per_work = kRestPerWork) {
     if (ended - began < kLongWork) return;
-    rested_at_ = ended + std::min(kRestPerWork * (ended - began), kLongestRest);
+    rested_at_ = ended + std::min(rest_per_work * (ended - began), kLongestRest);
   }
 
   /// No work should begin before this. Ask again after each step.
