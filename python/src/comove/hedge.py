@@ -62,7 +62,7 @@ class Hedge:
             self._waiting.popleft()
 
     def start_afresh(self, now: float) -> None:
-        """The main way has answered, or the ways are no longer those that were asked."""
+        """The main way has shown life, or the ways are no longer those that were asked."""
         self._state = _State.CALM
         self._allow_silence(now)
 

@@ -59,6 +59,7 @@ class _Route:
     link: Link
     is_forwarded: bool
     position: Position = field(default_factory=Position)
+    is_full: bool = False
 
 
 class Line:
@@ -219,7 +220,7 @@ class Line:
             if self.inbox:
                 self.work.set()
             routes = self._routes_in_use()
-            ready = [route for route in routes if not route.link.is_backed_up()]
+            ready = [route for route in routes if self._has_room(route)]
             batches = [self.outbox.next_batch(route.position) for route in ready]
             if ready and not any(batches):
                 batches = [self._take_idle()] * len(ready)
@@ -239,6 +240,13 @@ class Line:
                 await asyncio.sleep(LINGER_S)
             else:
                 await self._await_work(self._hedge.due() if may_compare else None)
+
+    def _has_room(self, route: _Route) -> bool:
+        """A way that works off a backlog is well, however long a question waits behind that."""
+        was_full, route.is_full = route.is_full, route.link.is_backed_up()
+        if was_full and not route.is_full and route is self._main_route():
+            self._hedge.start_afresh(time.monotonic())
+        return not route.is_full
 
     def _compare_ways(self) -> None:
         """The question is the time, which the leader tells at once and by the way that asked."""

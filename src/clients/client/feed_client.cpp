@@ -144,13 +144,18 @@ void FeedClient::pump() {
   const std::vector<LeaderLink::Way> ways = ways_in_use();
   for (const LeaderLink::Way way : ways) {
     Dialer& link = link_.link(way);
-    Outbox::Position& position = routes_.at(way).position;
+    Route& route = routes_.at(way);
+    // A way that works off a backlog is well, however long a question waits behind that.
+    if (route.is_full && link.backlog_bytes() < kMaxBacklogBytes && way == main_way()) {
+      hedge_.start_afresh(env_.now());
+    }
     while (link.backlog_bytes() < kMaxBacklogBytes) {
-      wire::Frame frame = outbox_.next(position);
+      wire::Frame frame = outbox_.next(route.position);
       if (!frame) break;
       link.send(std::move(frame));
     }
-    if (link.backlog_bytes() >= kMaxBacklogBytes) pump_again_at(env_.now() + 1ms);
+    route.is_full = link.backlog_bytes() >= kMaxBacklogBytes;
+    if (route.is_full) pump_again_at(env_.now() + 1ms);
   }
   // Batches that a full link has not taken are waiting too.
   if (!ways.empty()) hedge_.note_sent(outbox_.cut_through(), env_.now());

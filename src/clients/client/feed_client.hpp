@@ -153,6 +153,7 @@ class FeedClient {
   struct Route {
     bool is_forwarded = false;
     Outbox::Position position;
+    bool is_full = false;
   };
 
   bool has_opened() const { return stored_cursor_.has_value(); }

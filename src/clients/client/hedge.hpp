@@ -19,7 +19,7 @@ class Hedge {
   void note_sent(std::uint64_t through, Instant now);
   void note_acknowledged(std::uint64_t through, Instant now);
 
-  /// The main way has answered, or the ways are no longer those that were asked.
+  /// The main way has shown life, or the ways are no longer those that were asked.
   void start_afresh(Instant now);
   void note_spare_answer();
 
