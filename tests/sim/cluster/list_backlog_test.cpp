@@ -1,4 +1,5 @@
 // After an outage of the log, list views come to the present with it.
+#include "catalog/list_edit.hpp"
 #include "sim/cluster/list_firm.hpp"
 
 namespace comove::sim {
@@ -36,6 +37,20 @@ TEST_P(ListBacklog, QuickOnesAnswerEveryVersion) {
   go_through_outage(15s);
   EXPECT_TRUE(firm.catch_up(5s));
   EXPECT_EQ(firm.skipped(from), 0);
+  EXPECT_THAT(firm.audit(), testing::IsEmpty());
+}
+
+TEST_P(ListBacklog, NoJudgeHasToQueryTheLogForAViewsLastResult) {
+  firm.world.run_for(lists::kRunSeconds * 2s);
+  int queries = 0;
+  firm.world.network().inspector = [&](const std::string& host, auto&, wire::Message& message) {
+    queries += host.starts_with("judge") && message.archive().query().view().starts_with("list-");
+    return true;
+  };
+  go_through_outage(5s);
+  EXPECT_TRUE(firm.catch_up(5s));
+  firm.world.network().inspector = nullptr;
+  EXPECT_EQ(queries, 0);
   EXPECT_THAT(firm.audit(), testing::IsEmpty());
 }
 

@@ -140,6 +140,7 @@ void ListRelay::publish(const std::string& serialized) {
   for (const StoredBatch::Result& result : batch.results) {
     Topic& topic = topics_[result.view];
     if (!result.is_edit) topic.run.clear();
+    topic.starts_whole |= !result.is_edit;
     topic.last_at = topic.run.size();
     result.append_message(topic.run);
     topic.definition = result.definition;
@@ -195,6 +196,25 @@ void ListRelay::restart() {
   for (Follower* follower : followers_) {
     follower->flush();
     follower->ungreeted_ = follower->views_;
+  }
+}
+
+void ListRelay::take_earlier(NameMap<RunRecall::Run> runs) {
+  for (auto& [view, earlier] : runs) {
+    if (!committed_.definition(view)) continue;
+    Topic& topic = topics_[view];
+    if (topic.starts_whole) continue;
+    if (!topic.run.empty()) {
+      topic.last_at += earlier.bytes.size();
+      topic.run.insert(0, earlier.bytes);
+    } else if (earlier.version == committed_.chain(view).last()) {
+      topic.run = std::move(earlier.bytes);
+      topic.last_at = earlier.last_at;
+      topic.definition = earlier.definition;
+      topic.decided_at_ns = earlier.decided_at_ns;
+      topic.key = earlier.key;
+    }
+    topic.previous_key = topic.key;
   }
 }
 

@@ -11,6 +11,7 @@
 
 #include "catalog/list_edit.hpp"
 #include "roles/gateway/lists/list_table.hpp"
+#include "roles/gateway/lists/run_recall.hpp"
 #include "runtime/env.hpp"
 
 namespace comove {
@@ -64,6 +65,8 @@ class ListRelay {
   void publish(const std::string& serialized);
   /// The ledger has been replaced by a checkpoint.
   void restart();
+  /// The results from before that checkpoint.
+  void take_earlier(NameMap<RunRecall::Run> runs);
   void set_leading(bool leads) { leads_ = leads; }
   /// Whether it has passed on a run of every view, and so can make the next edits whole.
   bool has_bases() const {
@@ -90,6 +93,7 @@ class ListRelay {
     /// ListMessages.
     std::string run;
     std::size_t last_at = 0;
+    bool starts_whole = false;
     std::uint64_t definition = 0;
     std::int64_t decided_at_ns = 0;
     /// Of the last result, and of the one before.

@@ -134,6 +134,16 @@ void ListService::set_leader(Leader* leader, std::uint64_t term) {
   for (const Caller& caller : callers_) tell_term(caller);
 }
 
+void ListService::restart() {
+  relay_.restart();
+  recall_.reset();
+  if (committed_.lists().definitions().empty()) return;
+  recall_.emplace(log_, committed_.lists().key(), [this](NameMap<RunRecall::Run> runs) {
+    relay_.take_earlier(std::move(runs));
+    recall_.reset();
+  });
+}
+
 void ListService::tick(std::uint64_t term) {
   if (leader_ == nullptr && std::exchange(term_, term) != term) to_leader_.reset();
   std::erase_if(callers_, [](const Caller& caller) {

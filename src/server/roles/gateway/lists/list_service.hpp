@@ -33,10 +33,12 @@ class ListService {
     std::function<bool()> is_current;
   };
 
-  ListService(Env& env, const Ledger& committed, Handlers handlers)
+  ListService(Env& env, log::ReplicatedLog& log, const Ledger& committed, Handlers handlers)
       : env_(env),
+        log_(log),
+        committed_(committed),
         handlers_(std::move(handlers)),
-        relay_(env, committed.lists(), handlers_.is_current) {}
+        relay_(env, committed.lists(), [this] { return !recall_ && handlers_.is_current(); }) {}
 
   void accept(std::unique_ptr<Link>&& link);
 
@@ -47,7 +49,7 @@ class ListService {
   void publish(const std::string& serialized) { relay_.publish(serialized); }
 
   /// The ledger has been replaced by a checkpoint.
-  void restart() { relay_.restart(); }
+  void restart();
 
   /// Call it often, with the log's term.
   void tick(std::uint64_t term);
@@ -72,7 +74,11 @@ class ListService {
   void tell_term(const Caller& caller, std::int64_t pulsed_at_ns = 0) const;
 
   Env& env_;
+  log::ReplicatedLog& log_;
+  const Ledger& committed_;
   Handlers handlers_;
+  /// Nobody is greeted until it is done.
+  std::optional<RunRecall> recall_;
   ListRelay relay_;
   std::list<Caller> callers_;
   /// Kept for the sake of its memory, which it trades with `proposals_`.

@@ -40,6 +40,7 @@ class ListTable {
   static std::size_t stream_number(std::string_view view) {
     return lists::stable_hash(view) % kStreams;
   }
+  static const std::string& stream_at(std::size_t number);
   static const std::string& stream_of(std::string_view view);
   /// The stream that has a definition's last record.
   static std::string stream_of(std::uint64_t definition);
