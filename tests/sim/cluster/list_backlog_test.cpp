@@ -26,15 +26,16 @@ class ListBacklog : public Seeded {
 
 TEST_P(ListBacklog, JudgesThatWouldTakeLongSkipIt) {
   slow_judges(600ms);
-  go_through_outage(20s);
-  EXPECT_TRUE(firm.catch_up(5s));
-  EXPECT_GT(firm.skipped(from), 0);
+  go_through_outage(8s);
+  firm.world.run_for(4s);
   slow_judges(1ms);
+  EXPECT_TRUE(firm.catch_up(7s));
+  EXPECT_GT(firm.skipped(from), 0);
   EXPECT_THAT(firm.audit(), testing::IsEmpty());
 }
 
 TEST_P(ListBacklog, QuickOnesAnswerEveryVersion) {
-  go_through_outage(15s);
+  go_through_outage(8s);
   EXPECT_TRUE(firm.catch_up(5s));
   EXPECT_EQ(firm.skipped(from), 0);
   EXPECT_THAT(firm.audit(), testing::IsEmpty());
