@@ -111,9 +111,10 @@ def test_a_cursor_with_no_shape_does_not_settle_between_two_prices(cluster, brok
     relay_until(cluster, broker, [9, 2, 3], "--price-column", "price")
 
 
-def test_a_partition_of_unknown_prices_waits_for_its_flags(cluster, kafka):
+@pytest.mark.parametrize("symbol", ["symbol", "papier"])
+def test_a_partition_of_unknown_prices_waits_for_its_flags(cluster, kafka, symbol):
     topic = kafka.topic(partitions=2)
-    topic.write({"ts": START + 7, "symbol": "B", "kauf": 7, "verk": 8}, partition=1)
+    topic.write({"ts": START + 7, symbol: "B", "kauf": 7, "verk": 8}, partition=1)
     process = relay(cluster, topic.url)
     assert any("skipped" in line for line in process.stderr)
     for second in 1, 2, 3:
@@ -121,4 +122,5 @@ def test_a_partition_of_unknown_prices_waits_for_its_flags(cluster, kafka):
         wait_for(lambda last=second: last in bids(cluster))
     process.terminate()
     process.wait(60)
-    relay_until(cluster, topic, [1, 2, 3, 7], "--bid-column", "kauf", "--ask-column", "verk")
+    relay_until(cluster, topic, [1, 2, 3, 7], "--bid-column", "kauf", "--ask-column", "verk",
+                "--symbol-column", symbol)

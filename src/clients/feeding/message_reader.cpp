@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 #include <utility>
 
 #include "base/error.hpp"
@@ -59,17 +60,26 @@ std::uint64_t count_out_of_range(const ReadReport& report) {
   return rows;
 }
 
-/// Unlike a heartbeat, it names a symbol or has a number with a fraction.
+/// Any digit outside its time may be a price, unless it calls itself a heartbeat and has neither a
+/// symbol nor a fraction.
 bool may_be_quote(std::string_view json) try {
   bool has_sign = false;
-  JsonFields{}.read(json.substr(0, json.find('\n')), nullptr, [&](JsonFields::Record record) {
+  const auto take = [&](JsonFields::Record record) {
+    bool has_digit = false;
+    bool is_heartbeat = false;
     for (const JsonFields::Field* field : record) {
       const std::string key = heading_key(last_name_of(field->path));
+      if (is_among(key, {headings::kTime})) continue;
       const bool has_fraction = field->text.find('.') != field->text.npos && is_number(field->text);
-      has_sign |=
-          is_among(key, {headings::kSymbol}) || (has_fraction && !is_among(key, {headings::kTime}));
+      has_sign |= has_fraction || is_among(key, {headings::kSymbol});
+      has_digit |= field->text.find_first_of("0123456789") != field->text.npos;
+      is_heartbeat |= heading_key(field->text) == "heartbeat";
     }
-  });
+    has_sign |= has_digit && !is_heartbeat;
+  };
+  for (const auto line : std::views::split(json, '\n')) {
+    if (!line.empty()) JsonFields{}.read({line.begin(), line.end()}, nullptr, take);
+  }
   return has_sign;
 } catch (const Error&) {
   return true;
