@@ -14,6 +14,7 @@ from support import LocalCluster, comove, json_lines, wait_for
 from support.api import ask, get
 from support.cluster import frozen
 from support.made_market import START, link, names_of, noise, prices_of, write_quotes
+from support.nodes import NodeCluster
 
 DAY = 86_400
 JUMP = {"when": "move", "above": 100}
@@ -89,6 +90,29 @@ def test_a_loss_with_no_deviation_to_go_by_is_not_taken_for_a_pass(tmp_path):
     returns[80, 0] = -50
     done = replay(tmp_path, prices_of(returns), {"S000": 1e6})
     assert done.stdout == "" and "checked 1 of" in done.stderr and "no deviation" in done.stderr
+
+
+def test_a_dead_line_is_told_though_all_prices_come_together(tmp_path):
+    """They come every ten seconds, and never in the first six of a half minute."""
+    settings = "window = 60\nmin_moves = 3\nmax_gap = 30\ntrading_time = true"
+    with NodeCluster(tmp_path / "cluster", settings, gateway=1) as cluster:
+        wait_for(lambda: cluster.get("/v1/cluster")[0] == 200)
+        now = int(time.time())
+        opens = now // 10 * 10 - 294
+        days = []
+        for ago in 7, 2, 1, 0:
+            prices = prices_of(noise(70, 40, seed=ago))
+            if ago == 0:
+                prices.iloc[32:, 1:] = np.nan
+            days.append(prices.set_axis(opens - ago * DAY + 10 * np.arange(70)))
+        quotes = write_quotes(tmp_path / "days.csv", pd.concat(days))
+        cluster.spawn("feed", quotes, "--live-from", now)
+        wait_for(lambda: (result := cluster.latest()) and not result["late"])
+        assert ask(cluster, "PUT", "/v1/books/stocks", {"positions": {"S001": 1}})[0] == 201
+        assert ask(cluster, "PUT", "/v1/rules/losing", {"when": "pnl", "above": 1e6})[0] == 201
+        page = wait_for(lambda: (it := get(cluster, "/v1/inbox")) and (
+            it["alerts"] or "closed_until" in it) and it)
+        assert [it["reason"] for it in page["alerts"]] == ["market closed"]
 
 
 @pytest.mark.parametrize("is_usual", [True, False])

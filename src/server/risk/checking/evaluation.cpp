@@ -185,7 +185,7 @@ void Evaluation::follow_closes(View& view, const wire::Result& result,
   }
   const Version from = view.closed_from.value_or(version);
   const bool is_long = version >= from + kLullSteps * step_ &&
-                       (last_change >= from || version >= from + kLongestStillness);
+                       (last_change >= from || version >= from + TradingHours::kLongestStillness);
   view.is_lull = !view.closed_from || (!is_long && view.thinness < kThin);
 }
 

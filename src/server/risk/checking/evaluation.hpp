@@ -44,8 +44,6 @@ class Evaluation {
   /// As many in which a few prices move count as such a stretch, unless so many open ones lie
   /// between each two. A thin line beside a dead one opens the market every few steps.
   static constexpr int kOpenForFew = TradingHours::kOpenForFew;
-  /// Prices that come once a minute stand still for less than this.
-  static constexpr Duration kLongestStillness = 70s;
   /// A crash fires thousands of rules on a group of thousands, and each alert goes out by itself.
   static constexpr std::size_t kMostMembers = 500;
   /// An outcome takes no more alerts once it has so many bytes.

@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <list>
 #include <map>
 #include <optional>
@@ -20,6 +21,8 @@ class TradingHours {
   static constexpr std::chrono::seconds kGrain = 30s;
   /// A market is trading if it is open at so many steps for each at which only a few move.
   static constexpr int kOpenForFew = 4;
+  /// Prices that come once a minute stand still for less than this.
+  static constexpr std::chrono::seconds kLongestStillness = 70s;
 
   enum class Usually : std::uint8_t { kOpen, kClosed, kUnknown };
   struct Finding {
@@ -36,11 +39,16 @@ class TradingHours {
 
  private:
   /// A few steps of an earlier day.
+  struct Sample {
+    int open = 0;
+    int with_few_moves = 0;
+
+    bool is_trading() const { return open > 0 && open >= kOpenForFew * with_few_moves; }
+  };
   struct Day {
     /// Whether the log goes back so far.
     bool is_known = false;
-    int open = 0;
-    int with_few_moves = 0;
+    bool has_traded = false;
   };
   struct Probe {
     Instant asked_at;
@@ -52,6 +60,9 @@ class TradingHours {
   };
 
   void read_days(Version time, std::chrono::seconds step, Probe& probe);
+  void read_day(Version then, std::chrono::seconds step, Day& day, Probe& probe);
+  /// Counts the probe down instead if the read fails.
+  void read_sample(Version from, Version end, Probe& probe, std::function<void(Sample)> take);
   static Archive::Done count_down(Probe& probe);
 
   Env& env_;
