@@ -296,6 +296,8 @@ void verify(const Options& options) {
       options.mend_from.empty() ? nullptr : Place{options.mend_from, options.place.region}.open();
   std::vector<std::string> sites{""};
   std::size_t damaged = 0;
+  std::optional<archive::Restorable> main;
+  std::string shortfall;
   for (std::size_t i = 0; i < sites.size(); ++i) {
     const std::string folder = archive::folder_of(sites[i]);
     const auto [newest, tally] = archive::verify(place, folder, source);
@@ -309,13 +311,19 @@ void verify(const Options& options) {
     for (auto kept = archive::count_displaced(*place, folder); kept > 0; --kept) {
       fmt::print("a take-over has hidden a state, which `restore --displaced {}` takes\n", kept);
     }
-    if (i > 0) continue;
-    const wire::Summary main = summarize(newest.checkpoint);
-    sites.insert(sites.end(), main.sites().begin(), main.sites().end());
+    if (!main) {
+      const wire::Summary summary = summarize(main.emplace(newest).checkpoint);
+      sites.insert(sites.end(), summary.sites().begin(), summary.sites().end());
+    } else if (const std::string why = find_site_shortfall(*main, sites[i], newest,
+                                                           archive::read_owner(*place, folder));
+               !why.empty()) {
+      shortfall += fmt::format("{}: {}; ", name_log(sites[i]), why);
+    }
   }
   if (damaged > 0) {
     throw Error("objects missing or damaged: {}; give --mend-from a place that has them", damaged);
   }
+  if (!shortfall.empty()) throw Error("{}see `comove archive show`", shortfall);
 }
 
 }  // namespace

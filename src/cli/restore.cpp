@@ -77,13 +77,13 @@ struct Job {
   /// A line that it has, and the other log that has it too.
   std::string shared_line;
   std::string sharing_log;
-  /// It is a site's former log, and the one that was founded in its stead is not there.
-  bool is_replaced = false;
+  /// As find_site_shortfall() gives it.
+  std::string site_shortfall;
 
   bool is_whole() const {
     return restored.joined.is_whole() &&
            std::ranges::all_of(claims, &archive::Finding::is_clear, &Claim::found) &&
-           lost_state.empty() && shared_line.empty() && !is_replaced &&
+           lost_state.empty() && shared_line.empty() && site_shortfall.empty() &&
            (!point || (point->passed_over.empty() && point->later_format == 0));
   }
 };
@@ -199,8 +199,10 @@ void prepare_from_archive(const Options& options, std::uint64_t lot, Job& job) {
   job.reach = describe(job.cluster.site, from);
   job.lost_state = archive::find_lost_state(store, from);
   if (!job.cluster.site.empty() && options.displaced == 0) {
-    const auto main = archive::find_newest(*store, archive::folder_of({}));
-    job.is_replaced = main && is_replaced(main->checkpoint, job.cluster.site, from.point.lineage());
+    if (const auto main = archive::find_newest(*store, archive::folder_of({}))) {
+      job.site_shortfall =
+          find_site_shortfall(*main, job.cluster.site, from, archive::read_owner(*store, folder));
+    }
   }
   archive::Inheritance places{place.url(), place.region};
   if (options.takes_over) {
@@ -321,9 +323,7 @@ void tell_of_losses(const Job& job) {
           log, url, found.why_unread, source);
     }
   }
-  if (job.is_replaced) {
-    fmt::print("{}: it was founded anew, and that place has only its former log.\n", log);
-  }
+  if (!job.site_shortfall.empty()) fmt::print("{}: {}.\n", log, job.site_shortfall);
   if (job.point && job.point->later_format != 0) {
     fmt::print(
         "{}: the backup goes on in format {}, which takes a newer release. This one leaves out all "

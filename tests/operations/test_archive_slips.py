@@ -152,6 +152,38 @@ def test_a_site_that_is_founded_anew_goes_on_in_the_same_places(tmp_path):
         cluster.run(*restoring, tmp_path / "former", "--displaced", 1)
 
 
+@pytest.mark.parametrize("source", ["folder", "backup", "archive"])
+def test_a_restore_has_a_sites_later_quotes_or_says_that_it_lacks_them(tmp_path, source):
+    archive, backup = place(tmp_path, "archive"), place(tmp_path, "backup")
+
+    def main_reach():
+        said = comove("archive", "verify", "--from", archive, check=False).stdout
+        return int(re.search(r"main log: up to version (\d+)", said)[1])
+
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        with added_site(cluster):
+            send(cluster, "FIRST", "--line", "east")
+            cluster.run("archive", "set", "--to", archive, "--every", 1)
+            cluster.run("backup", "--to", backup)
+        folders = move_away(cluster, "east")
+        sources = {"folder": folders, "backup": [backup], "archive": [archive]}[source]
+        use = "--read-only" if source == "folder" else "--take-over"
+        cluster.run("restore", "--site", "east", "--from", *sources, use, "--data", cluster.folder)
+        with added_site(cluster):
+            sent_at = time.time()
+            send(cluster, "LATER", "--line", "east-2")
+            wait_for(lambda: main_reach() > sent_at)
+        checked = comove("archive", "verify", "--from", archive, check=False)
+        words = "restore", "--from", archive, "--read-only", "--data", tmp_path / "new"
+        if source == "archive":
+            assert checked.returncode == 0
+            cluster.run(*words)
+        else:
+            assert checked.returncode == 1 and "restored from elsewhere" in checked.stderr
+            assert "restored from elsewhere" in refusal(cluster, *words)
+            cluster.run(*words, "--accept-loss")
+
+
 def test_a_line_is_not_restored_beside_a_site_that_has_taken_it_since(tmp_path):
     with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
         def copy_main(name):

@@ -6,6 +6,7 @@
 #include "catalog/archive_key.hpp"
 #include "cluster/site.hpp"
 #include "comove/record.pb.h"
+#include "log/archive/ownership.hpp"
 #include "market/stepper.hpp"
 #include "roles/gateway/attachments/restoring.hpp"
 #include "roles/gateway/log_config.hpp"
@@ -14,6 +15,9 @@
 
 namespace comove {
 namespace {
+
+/// An archive that is further behind than this has raised an alert.
+constexpr Duration kLongestUsualLag = 10min;
 
 /// What a checkpoint holds.
 struct Saved {
@@ -76,12 +80,31 @@ wire::Summary summarize(const wire::LogCheckpoint& checkpoint) {
   return summary;
 }
 
-bool is_replaced(const wire::LogCheckpoint& main, const std::string& site,
-                 const wire::Lineage& lineage) {
-  const Ledger ledger(main.state());
+std::string find_site_shortfall(const archive::Restorable& main, const std::string& site,
+                                const archive::Restorable& own,
+                                const std::optional<wire::Lineage>& owner) {
+  const Ledger ledger(main.checkpoint.state());
   const wire::LineState* line = ledger.find_line(line_of_site(site));
-  const wire::LogIdentity known = line == nullptr ? 0 : line->site().log();
-  return known != 0 && known != wire::origin_of(lineage);
+  if (line == nullptr) return {};
+  const wire::Lineage& lineage = own.point.lineage();
+  if (line->site().log() != 0 && line->site().log() != wire::origin_of(lineage)) {
+    return "it was founded anew, and that place has only its former log";
+  }
+  if (const auto said = ledger.claims().find(line->name()); said != ledger.claims().end()) {
+    wire::Lineage running;
+    running.set_identity(said->second.restored_as());
+    if (running.identity() != 0 && !archive::is_or_succeeds(lineage, running) &&
+        !(owner && archive::is_or_succeeds(*owner, running))) {
+      return "it was restored from elsewhere, and that place has nothing of it since";
+    }
+  }
+  const wire::ArchiveState& state = own.point.state();
+  const Duration lag = to_time(main.point.state().point_ns()) - to_time(state.point_ns());
+  if (lag > std::chrono::seconds{state.plan().period_s()} + kLongestUsualLag &&
+      line->site().number() > Ledger(own.checkpoint.state()).site().number()) {
+    return fmt::format("that place lacks what it took in the last {} minutes", lag / 1min);
+  }
+  return {};
 }
 
 std::string find_shared_line(const Restored& restored, std::span<const std::string> others) {

@@ -36,9 +36,11 @@ struct Restored {
 /// The `sites`, `gone_sites` and `lines` of the log that has saved this.
 wire::Summary summarize(const wire::LogCheckpoint& checkpoint);
 
-/// Whether the main log that has saved `main` knew the site by another log than that of `lineage`.
-bool is_replaced(const wire::LogCheckpoint& main, const std::string& site,
-                 const wire::Lineage& lineage);
+/// Why a site's `own` point is not its latest state, by what the `main` log's point at the same
+/// place knows of it, or nothing. `owner` is that of the site's folder there.
+std::string find_site_shortfall(const archive::Restorable& main, const std::string& site,
+                                const archive::Restorable& own,
+                                const std::optional<wire::Lineage>& owner);
 
 /// A line that a restored log has, and so has another, whose lines are `others`. That log has taken
 /// it since an earlier restore to before the line. Empty if there is none.

@@ -231,6 +231,23 @@ std::string describe_waiting_lines(const Ledger& ledger, const Cluster& cluster)
                      fmt::join(entries, ", "));
 }
 
+std::string describe_shared_line(const Ledger& ledger) {
+  std::optional<std::vector<std::string>> own;
+  for (const auto& [site, state] : ledger.lines()) {
+    if (!state.has_site()) continue;
+    if (!own) own = own_lines(ledger);
+    const auto claims = ledger.claims().find(site);
+    for (const std::string& line : *own) {
+      if (line_at_site(state, line) != nullptr ||
+          (claims != ledger.claims().end() &&
+           std::ranges::binary_search(claims->second.names(), line))) {
+        return fmt::format("line {} is also stored by {}", line, site);
+      }
+    }
+  }
+  return {};
+}
+
 const wire::LineClaims& standing_of(const Ledger& ledger) {
   const auto found = ledger.claims().find({});
   return found == ledger.claims().end() ? wire::LineClaims::default_instance() : found->second;
@@ -240,6 +257,7 @@ wire::LineClaims own_claims(const Ledger& ledger, const Cluster& cluster) {
   wire::LineClaims claims = listed_claims(own_site(cluster), cluster);
   claims.set_round(standing_of(ledger).round());
   claims.set_serial(standing_of(ledger).serial());
+  claims.set_restored_as(standing_of(ledger).restored_as());
   for (const std::string& name : names_in(ledger.lines())) {
     if (ownership_at_site(name, ledger, cluster).kind == Ownership::kForeign &&
         !has_left(ledger.lines(), name)) {

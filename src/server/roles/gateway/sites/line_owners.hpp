@@ -48,6 +48,9 @@ std::vector<std::string> own_lines(const Ledger& ledger);
 /// For `status`: which new lines this log holds back, and what for. Empty if none.
 std::string describe_waiting_lines(const Ledger& ledger, const Cluster& cluster);
 
+/// In the main log: a line that it has taken while a site that had it was out of reach, or nothing.
+std::string describe_shared_line(const Ledger& ledger);
+
 /// The record without a site: at a site what it was told, and in the main log its round.
 const wire::LineClaims& standing_of(const Ledger& ledger);
 
