@@ -79,6 +79,44 @@ def test_an_earlier_file_is_not_stored_again_with_its_zone(cluster, tmp_path, be
     assert stored(cluster) == 30
 
 
+@pytest.mark.parametrize("rows_in_a_file", [3, 12])
+def test_nor_is_it_if_the_last_file_opens_with_a_new_symbol(cluster, tmp_path, rows_in_a_file):
+    first, last = (local_rows(n, n + rows_in_a_file) for n in (0, 20))
+    files = [save(tmp_path, {"0.csv": first}),
+             save(tmp_path, {"1.csv": last.replace(",A,", ",NEW,", 1)})]
+    for file in files:
+        cluster.run("feed", file)
+    for file in files:
+        done = cluster.run("feed", file, "--zone", "America/New_York", check=False)
+        assert "Nothing was sent" in done.stderr
+    assert stored(cluster) == 2 * rows_in_a_file
+
+
+def clock_rows(first, last):
+    return local_rows(first, last).replace("2025-03-10 ", "")
+
+
+def test_files_are_not_stored_again_under_another_date(cluster, tmp_path):
+    files = [save(tmp_path, {f"{n}.csv": clock_rows(20 * n, 20 * n + 12)}) for n in range(3)]
+    for file in files:
+        cluster.run("feed", file, "--date", "2025-03-10")
+    save(tmp_path, {"2.csv": clock_rows(40, 55)})
+    for file in files:
+        done = cluster.run("feed", file, "--date", "2025-03-11", check=False)
+        assert done.returncode == 1 and "Nothing was sent" in done.stderr
+    cluster.run("feed", files[0], "--date", "2025-03-10", "--after", "stored")
+    assert stored(cluster) == 36
+    cluster.run("feed", files[0], "--date", "2025-03-11", "--from-start")
+    assert stored(cluster) == 48
+
+
+def test_days_may_start_alike_and_a_snapshot_may_stay_the_same(cluster, tmp_path):
+    days = [clock_rows(0, 12), clock_rows(0, 12).replace("102", "103"), *[clock_rows(0, 1)] * 2]
+    for day, content in enumerate(days, 10):
+        cluster.run("feed", save(tmp_path, {"q.csv": content}), "--date", f"2025-03-{day}")
+    assert stored(cluster) == 26
+
+
 @pytest.mark.parametrize("flags", [(["--zone", "Asia/Tokyo"], ["--zone", "Europe/London"]),
                                    ([], ["--zone", "America/New_York"])])
 def test_one_line_may_carry_two_markets_in_turn(cluster, tmp_path, flags):

@@ -60,8 +60,8 @@ std::vector<std::uint32_t> parse_missed(std::string_view cursor) {
 
 std::string first_row_note(const std::optional<FirstRow>& row) {
   if (!row) return "";
-  return fmt::format("{}{} {} {} {:x} {}", kFirstRow, count(row->time),
-                     static_cast<int>(row->clock), row->offset.count(), row->hash, row->symbol);
+  return fmt::format("{}{} {} {} {:x}", kFirstRow, count(row->time), static_cast<int>(row->clock),
+                     row->offset.count(), row->hash);
 }
 
 std::optional<FirstRow> parse_first_row(std::string_view cursor) {
@@ -74,7 +74,6 @@ std::optional<FirstRow> parse_first_row(std::string_view cursor) {
   row.offset = std::chrono::seconds{read_number(words)};
   const bool is_sound =
       words >> row.hash && row.time >= UnixNanos{} && row.offset > -24h && row.offset < 24h;
-  std::getline(words.ignore(), row.symbol);
   return is_sound ? std::optional{row} : std::nullopt;
 }
 
@@ -137,7 +136,7 @@ Duration Bookmark::moved_by(const FirstRow& other, std::span<const std::string> 
   if (first_row->hash == other.hash) return other.time - first_row->time;
   if (first_row->clock == FirstRow::kOwnZone || other.clock == FirstRow::kOwnZone) return 0s;
   // Two zones may well be those of two markets, and an hour that of summer time.
-  if (std::ranges::count(symbols, first_row->symbol) == 0) return 0s;
+  if (!inputs.has_any_of(symbols)) return 0s;
   const Duration moved = first_row->offset - other.offset;
   return first_row->clock != other.clock || moved > 1h ? moved : 0s;
 }
@@ -162,8 +161,11 @@ std::string to_cursor(const Bookmark& bookmark) {
     open.insert(0, words);
     ++opened;
   }
-  const std::string notes = with_missed(
-      prices_note(bookmark.prices) + first_row_note(bookmark.first_row), bookmark.missed_splits);
+  const std::size_t room = kListBytes - std::min(kListBytes, stretches.size() + open.size());
+  const std::string notes =
+      with_missed(prices_note(bookmark.prices) + first_row_note(bookmark.first_row) +
+                      bookmark.inputs.note(room),
+                  bookmark.missed_splits);
   return fmt::format("{} {} {} {} {} {} {:x} {:x} {:x} {:x} {} {}{} {:x}{}{}", kFormat,
                      count(bookmark.floor), count(bookmark.after), bookmark.left_out,
                      bookmark.quotes, bookmark.shift.count(), bookmark.opening, bookmark.digest,
@@ -198,6 +200,7 @@ std::optional<Bookmark> parse_bookmark(std::string_view cursor, bool has_sites) 
   }
   bookmark.prices = prices_in(cursor);
   bookmark.first_row = parse_first_row(cursor);
+  bookmark.inputs = EarlierInputs{cursor};
   bookmark.missed_splits = parse_missed(cursor);
   bookmark.aside = parse_aside(cursor);
   if (has_sites) legacy::allow_for_a_move(format, bookmark);

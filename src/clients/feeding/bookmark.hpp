@@ -12,6 +12,7 @@
 
 #include "base/quote.hpp"
 #include "comove/feed.pb.h"
+#include "feeding/earlier_inputs.hpp"
 #include "feeding/quote_hasher.hpp"
 #include "files/read_report.hpp"
 
@@ -87,6 +88,8 @@ struct Bookmark {
   std::optional<PriceKind> prices;
   /// Until release 0.8.0 it was not recorded.
   std::optional<FirstRow> first_row;
+  /// This source is among them.
+  EarlierInputs inputs;
   std::optional<Aside> aside;
 
   bool is_sorted() const { return loose_opening != 0; }

@@ -331,6 +331,7 @@ std::uint64_t Pacer::start() {
     }
     open_keeper(bar_delay());
     inherited_ = parse_bookmark(feed_.stored_cursor());
+    remember_input();
   }
   prices_.emplace(feed_);
   try {
@@ -403,11 +404,21 @@ bool Pacer::heed(const Aside& aside) {
   return true;
 }
 
+void Pacer::remember_input() {
+  // Each batch has them, and those of a followed file are small.
+  constexpr std::size_t kMostKept = 31;
+  const auto row = schedule_.report ? schedule_.report().first_row : std::nullopt;
+  if (!row || schedule_.pace == Pace::kClock) return;
+  if (inherited_) inputs_ = inherited_->inputs;
+  inputs_.add(*row, block_, source_.symbols(), schedule_.pace == Pace::kArrival ? 1 : kMostKept);
+}
+
 void Pacer::refuse_if_moved(const Bookmark& stored) {
   const UnixNanos floor = line_floor();
   const auto own = schedule_.report ? schedule_.report().first_row : std::nullopt;
   if (!own || floor == UnixNanos::min()) return;
-  Duration moved = stored.moved_by(*own, source_.symbols());
+  Duration moved = stored.inputs.moved_by(*own, block_, source_.symbols())
+                       .value_or(stored.moved_by(*own, source_.symbols()));
   if (!stored.first_row) {
     // Release 0.8.0 was not given the zone, or it applied that to Spark's times, which need none.
     const Duration shift = own->clock == FirstRow::kOwnZone ? own->offset : -own->offset;
@@ -417,8 +428,8 @@ void Pacer::refuse_if_moved(const Bookmark& stored) {
   if (moved <= 0s || block_.front().time - moved > floor) return;
   withdraw();
   throw Error(
-      "the line has quotes up to {}, whose times were read with other flags, such as --zone, or by "
-      "an earlier release. "
+      "the line has quotes up to {}, whose times were read with other flags, such as --zone or "
+      "--date, or by an earlier release. "
       "As read now they would reach {}, so this input's rows may be stored already. Nothing was "
       "sent; --after {} sends what is newer, and --from-start sends all",
       to_text(floor), to_text(floor + moved), to_text(floor + moved));
@@ -618,6 +629,7 @@ std::string Pacer::cursor() const {
   bookmark.missed_splits = missed_splits();
   bookmark.prices = prices_ ? prices_->kind() : std::nullopt;
   if (schedule_.report) bookmark.first_row = schedule_.report().first_row;
+  bookmark.inputs = inputs_;
   return to_cursor(bookmark);
 }
 

@@ -123,6 +123,7 @@ class Pacer {
   bool opens_as(const Bookmark& stored);
   /// Takes over what an earlier run was told of this source, if it is the aside's.
   bool heed(const Aside& aside);
+  void remember_input();
   /// Throws Error if the source may hold the rows that the line has, read as of later times.
   void refuse_if_moved(const Bookmark& stored);
   std::uint64_t resume(const Bookmark& stored, PlacedQuotes unstored);
@@ -189,6 +190,8 @@ class Pacer {
   Unstored unstored_;
   /// What the line's cursor held when this run began, whatever its source.
   std::optional<Bookmark> inherited_;
+  /// As in Bookmark.
+  EarlierInputs inputs_;
   std::optional<LinePrices> prices_;  ///< Once the source has given a quote.
   std::size_t open_rows_ = 0;         ///< How many the keeper has been told of.
   /// Quotes or splits have been left out since the last cursor.

@@ -51,11 +51,12 @@ struct FirstRow {
 
   /// Of its symbol, its prices, and its time as written. Cursors store it.
   std::uint64_t hash = 0;
+  /// The same without the day, if --date gave that. Cursors do not store it.
+  std::uint64_t own_hash = 0;
   UnixNanos time;
   Clock clock = kOwnZone;
   /// That of the given zone, at that time.
   std::chrono::seconds offset{};
-  std::string symbol;
 };
 
 /// What was read and what was left out.

@@ -415,14 +415,19 @@ class BatchParser {
   FirstRow describe_row(const Quote& quote) const {
     const TimeEvidence& seen = times_.seen();
     const auto day = seen.took_day ? layout_.time_style.day : std::nullopt;
-    FirstRow row{.time = quote.time,
-                 .symbol = std::string{batch_.listings[index(quote.symbol)].symbol()}};
-    for (const unsigned char byte : fmt::format(
-             "{}\n{} {}\n{}\n{} {}", cells_[layout_.time],
-             layout_.date ? cells_[*layout_.date] : "", day ? day->time_since_epoch().count() : 0,
-             batch_.listings[index(quote.symbol)].key, quote.bid.nanos, quote.ask.nanos)) {
-      row.hash = mix(row.hash + byte);
-    }
+    FirstRow row{.time = quote.time};
+    const auto hash_with = [&](std::int64_t day_number) {
+      std::uint64_t hash = 0;
+      for (const unsigned char byte : fmt::format(
+               "{}\n{} {}\n{}\n{} {}", cells_[layout_.time],
+               layout_.date ? cells_[*layout_.date] : "", day_number,
+               batch_.listings[index(quote.symbol)].key, quote.bid.nanos, quote.ask.nanos)) {
+        hash = mix(hash + byte);
+      }
+      return hash;
+    };
+    row.hash = hash_with(day ? day->time_since_epoch().count() : 0);
+    row.own_hash = options_.date.empty() ? row.hash : hash_with(0);
     const std::optional<absl::TimeZone>& zone = layout_.time_style.zone;
     if (zone) row.offset = zone->At(absl::FromUnixNanos(count(quote.time))).offset * 1s;
     if (layout_.calendar || times_.written_offset()) return row;
