@@ -43,15 +43,16 @@ def test_a_stock_that_is_silent_for_longer_than_the_reach_is_matched(tmp_path):
         assert book["unmatched"]["size"] == 0
 
 
-@pytest.mark.parametrize("window", [
-    300, 400, pytest.param(30, marks=known_bug("short first window changes residuals")),
-])
-def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(tmp_path, window):
+@pytest.mark.parametrize("window", [30, 300, 400])
+@pytest.mark.parametrize("has_long_view", [True, False])
+def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(
+        tmp_path, window, has_long_view):
     quoted = prices(60, 3, 390)
     quoted.iloc[20:, :3] = np.nan
     path = write_quotes(tmp_path / "quotes.csv", quoted)
     flags = ["--step", 60, "--trading-time"]
-    views = ["--view", "unwinds,residual", "--view", "long,window=600", "--window", window]
+    views = ["--view", "unwinds,residual", "--window", window]
+    views += ["--view", "long,window=600"] * has_long_view
     with LocalCluster(tmp_path / "cluster", *flags, *views, "--searchers", 1) as cluster:
         cluster.run("feed", path)
         last = int(quoted.index[-1]) + 60
@@ -63,5 +64,4 @@ def test_a_stock_that_stops_leaves_residuals_alike_whatever_the_reach(tmp_path, 
 
     replayed = comove("replay", path, *flags, "--residual", "--json", "--effort", 0.05).stdout
     assert len(set(digests(live).values())) > 200
-    with promised():
-        assert digests(live) == digests(replayed)
+    assert digests(live) == digests(replayed)

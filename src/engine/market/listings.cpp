@@ -95,15 +95,6 @@ Version Listings::aged_to(Version version, const wire::Settings& settings) const
   return std::min(version, last_open + wire::step_of(settings));
 }
 
-std::uint32_t Listings::count_quoted(Version version, const wire::Settings& settings) const {
-  // The default window, which is a file's.
-  constexpr std::uint32_t kMostSteps = 300;
-  const std::uint32_t steps = std::max(std::min(settings.window(), kMostSteps), settings.max_gap());
-  const Version after = version - steps * wire::step_of(settings);
-  return std::ranges::count_if(
-      listings_, [after](const Listing& it) { return it.seen > after && it.tick.price != 0; });
-}
-
 void Listings::mark_all_seen(Version version) {
   for (Listing& listing : listings_) listing.seen = version;
 }

@@ -67,10 +67,6 @@ class Listings {
   std::vector<Tick> delist(Version version, const wire::Settings& settings,
                            const Universe& universe, const SymbolTable& symbols);
 
-  /// How many have a price, and a quote within the cluster's window. No reach forgets those, so
-  /// this does not depend on the views or on `list_reach`.
-  std::uint32_t count_quoted(Version version, const wire::Settings& settings) const;
-
   /// In the order in which they were listed.
   std::span<const Listing> all() const { return listings_; }
   bool has(SymbolId symbol) const {

@@ -52,6 +52,15 @@ PastPrices::Past PastPrices::find(std::string_view symbol) const {
   return {};
 }
 
+std::uint32_t PastPrices::count_since(std::int64_t time_ns) const {
+  if (newest_ns_ < time_ns) return 0;
+  std::uint32_t count = 0;
+  for (const auto& generation : generations_) {
+    for (const auto& [key, past] : generation) count += past.time_ns >= time_ns ? 1 : 0;
+  }
+  return count;
+}
+
 PastPrices::Past PastPrices::take(std::string_view symbol) {
   const std::uint64_t key = key_of(symbol);
   for (auto& generation : generations_) {

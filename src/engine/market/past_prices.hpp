@@ -31,6 +31,9 @@ class PastPrices {
   /// None that it holds is later.
   std::int64_t newest_ns() const { return newest_ns_; }
 
+  /// How many are of that time or later.
+  std::uint32_t count_since(std::int64_t time_ns) const;
+
   /// As find(), and forgets it.
   Past take(std::string_view symbol);
 

@@ -100,6 +100,16 @@ std::int64_t PriceTable::price_time_ns(std::string_view symbol) const {
   return past_prices_.find(symbol).time_ns;
 }
 
+std::uint32_t PriceTable::count_quoted() const {
+  constexpr std::uint32_t kSteps = 300;
+  const std::uint32_t more = kSteps - std::min(kSteps, settings_.max_gap());
+  const std::int64_t from_ns = recent_from_ns(sealed_ - more * wire::step_of(settings_), settings_);
+  const auto is_quoted = [from_ns](const Listings::Listing& listing) {
+    return listing.tick.price != 0 && listing.tick.time_ns >= from_ns;
+  };
+  return std::ranges::count_if(listings_.all(), is_quoted) + past_prices_.count_since(from_ns);
+}
+
 std::vector<wire::Split> PriceTable::splits_due(Version version) const {
   std::vector<wire::Split> due;
   const std::int64_t split_ns = splits_.newest_before(version);

@@ -55,6 +55,9 @@ class PriceTable {
   const SymbolTable& symbols() const { return symbols_; }
 
   const Listings& listings() const { return listings_; }
+  /// How many instruments have a price from the last 300 steps, or `max_gap` if that is more. Those
+  /// that are forgotten count too, so this depends on no window and no reach.
+  std::uint32_t count_quoted() const;
   const Universe& universe() const { return universe_; }
   const MarketHours& hours() const { return hours_; }
 
