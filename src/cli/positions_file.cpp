@@ -76,8 +76,8 @@ bool is_weight(const std::string& heading) {
   static const std::regex weight{
       R"(weight|allocation|(%|pct|percent).*(nav|aum|portfolio|fund|assets)|exposure *\(?%)",
       std::regex::icase};
-  static const std::regex signed_anyway{R"(p&l|pnl|active|relative|return|change|chg|gain|contrib)",
-                                        std::regex::icase};
+  static const std::regex signed_anyway{
+      R"(p&l|pnl|active|relative|return|change|chg|gain|contrib|\bvs\b|drift)", std::regex::icase};
   return std::regex_search(heading, weight) && !std::regex_search(heading, signed_anyway);
 }
 
@@ -92,13 +92,17 @@ bool speaks_of_unit(const std::string& remark) {
       R"((^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm|gbx)\b)",
       std::regex::icase};
   static const std::regex hundredths{R"(\b(GBp|ZAc)\b)"};
-  return std::regex_search(remark, unit) || std::regex_search(remark, hundredths);
+  static const std::regex prose{R"((up to|than) (a|one|two|five|ten) \w+|\d{3} 000 \d{3})",
+                                std::regex::icase};
+  return std::regex_search(std::regex_replace(remark, prose, ""), unit) ||
+         std::regex_search(remark, hundredths);
 }
 
-/// As RELIANCE and "XOM US Equity" may be, and "Accrued fees" and "FX Forward" are not.
+/// As RELIANCE, RDSa.L and "XOM US Equity" may be, and "Accrued fees", CFDs and "FX Forward" are
+/// not.
 bool may_be_stock(const std::string& symbol) {
-  return std::ranges::none_of(symbol.substr(0, symbol.find(' ')), absl::ascii_islower) &&
-         !mentions(symbol, kNoStocks);
+  static const std::regex ticker{R"(^([^a-z ]*|[A-Z]{2,}[a-c][^a-z ]*)( |$))"};
+  return std::regex_search(symbol, ticker) && !mentions(symbol, kNoStocks);
 }
 
 /// Whether its brackets hold more than a currency. Nobody can list all that may stand for a unit.

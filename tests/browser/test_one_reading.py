@@ -35,7 +35,10 @@ PLAIN = [
     f"Symbol,Quantity,Price,Cost Basis\n{CONTRACTS}",
     f"Symbol,Quantity,Price,Currency\n{SHARES}".replace("0\n", "0,GBP\n"),
     *(f"Symbol,Value,{heading}\nXOM,12,{cell}\nCVX,-8,{cell}\n" for heading, cell in (
-        ("P&L % of NAV", "-0.1%"), ("Active Weight", "-1.2%"), ("Currency Rate", "1.000"))),
+        ("P&L % of NAV", "-0.1%"), ("Active Weight", "-1.2%"), ("Currency Rate", "1.000"),
+        ("Weight vs Benchmark", "-1.2%"), ("Allocation Drift", "-1.2%"))),
+    "Symbol,Value\nXOM,12\nCVX,-8\nInsured up to one million dollars. Call 0800 000 123\n",
+    *(f"Symbol,Value,Sector\nXOM,12,Oil\n{short},-8,Gas\n" for short in ("RDSa.L", "BRKb")),
     'Symbol,Value\nXOM,12\nCVX,-8\n"Made at 4:05 p.m. Insured up to $500,000, or $1 million."\n',
     "Symbol,Market Value (in EUR)\nXOM,12\nCVX,-8\n",
 ]

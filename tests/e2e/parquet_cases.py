@@ -240,6 +240,33 @@ def test_short_headings_below_a_symbols_folder_are_no_symbols(tmp_path):
     assert read(file).split()[1:] == [f"{START},XOM,100,101"]
 
 
+@pytest.mark.parametrize("kind", [float, int])
+def test_billionths_under_a_thousandth_are_asked_about(kind, tmp_path):
+    file = tmp_path / "book"
+    pq.write_table(pa.table({"ts_recv": [START], "symbol": ["A"], "bid_px_00": [kind(400_000)],
+                             "ask_px_00": [kind(500_000)]}), file)
+    assert "--price-decimals 0 or 9" in comove("read", file, check=False).stderr
+    assert read(file, "--price-decimals", 9).split()[1] == f"{START},A,0.0004,0.0005"
+
+
+@pytest.mark.parametrize("names", [["XOM_NBBO"], ["XOM-0"], ["Q1"], ["data-0", "data-1"]])
+def test_pieces_below_a_symbols_folder_may_have_any_name(names, tmp_path):
+    (tmp_path / "symbol=XOM").mkdir()
+    for at, name in enumerate(names):
+        times = range(START + at, START + 6, len(names))
+        pq.write_table(pa.table({"ts": times, "price": [100 + time % 6 for time in times]}),
+                       tmp_path / f"symbol=XOM/{name}.parquet")
+    assert read(tmp_path).count(",XOM,") == 6
+
+
+def test_two_contracts_below_a_symbols_folder_are_not_joined(tmp_path):
+    (tmp_path / "symbol=ES").mkdir()
+    for name, price in ("ESH6", 100), ("ESM6", 101):
+        pq.write_table(pa.table({"ts": range(START, START + 6), "price": [price] * 6}),
+                       tmp_path / f"symbol=ES/{name}.parquet")
+    assert "their names differ" in comove("read", tmp_path, check=False).stderr
+
+
 def test_only_what_comove_wrote_is_taken_for_its_own(tmp_path):
     frame = ticks(symbols=["XOM  "]).rename(columns={"time": "ts"}).drop(columns="size")
     frame.to_parquet(tmp_path / "padded.parquet")

@@ -36,7 +36,7 @@ export const FACTORS = /** @type {const} */ (["factor", "factor2", "factor3"]);
 
 export const SHORT = /\bshorts?\b(?![ -]term)|\bsold\b|\bsell\b/i;
 const WEIGHT = /weight|allocation|(%|pct|percent).*(nav|aum|portfolio|fund|assets)|exposure *\(?%/i;
-const SIGNED_ANYWAY = /p&l|pnl|active|relative|return|change|chg|gain|contrib/i;
+const SIGNED_ANYWAY = /p&l|pnl|active|relative|return|change|chg|gain|contrib|\bvs\b|drift/i;
 const NO_STOCK =
   /\b(fees?|fx|forward|dollar|accrued|margin|loan|tax|expenses|payables?|liabilities|other|interest|commissions?|financing)\b/i;
 
@@ -165,8 +165,9 @@ export function mayHideShorts({ headings, titles, rows }, choices) {
   return !isSigned && (others.length > 0 || remarks.length > 0 || isTitled);
 }
 
-/** @param {string} symbol As RELIANCE may be, and "Accrued fees" and "FX Forward" are not. */
-const mayBeStock = (symbol) => /^[^a-z ]+( |$)/.test(symbol) && !NO_STOCK.test(symbol);
+/** @param {string} symbol As RELIANCE and RDSa.L may be, and "Accrued fees" and CFDs are not. */
+const mayBeStock = (symbol) =>
+  /^([^a-z ]+|[A-Z]{2,}[a-c][^a-z ]*)( |$)/.test(symbol) && !NO_STOCK.test(symbol);
 
 /** @param {string} [symbol] */
 const isSummary = (symbol) => !symbol || /\b(cash|(sub)?totals?|sum)\b/i.test(symbol);

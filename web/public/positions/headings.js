@@ -71,6 +71,7 @@ export const speaksOfUnit = (text) => UNIT.test(text);
 /** A remark may be prose, in which "p.m." and "$1 million" are no units. */
 const REMARK_OF_UNIT =
   /(^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm|gbx)\b/i;
+const PROSE = /(up to|than) (a|one|two|five|ten) \w+|\d{3} 000 \d{3}/gi;
 const HUNDREDTHS = /\b(GBp|ZAc)\b/;
 
 /**
@@ -88,7 +89,7 @@ export function unitsIn({ titles, rows }) {
     ...remarks
       .flat()
       .filter((remark) => /\p{L}.*\s|000s/u.test(remark))
-      .filter((remark) => REMARK_OF_UNIT.test(remark) || HUNDREDTHS.test(remark)),
+      .filter((remark) => REMARK_OF_UNIT.test(remark.replace(PROSE, "")) || HUNDREDTHS.test(remark)),
   ];
 }
 

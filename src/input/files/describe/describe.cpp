@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "base/error.hpp"
@@ -163,9 +164,19 @@ void prove_price_style(Schema& schema, const Layout& layout, const Header& heade
     return any_price([digits](std::string_view price) { return price.size() > digits; });
   };
   const auto is_stated = [](std::string_view price) { return price != "0"; };
-  if (any_price(is_pretty) || (!has_over(6) && (are_floats || any_price(is_stated)))) return;
-  if (are_floats && !has_over(9)) {
-    throw Error("the prices may be millions, or billionths; give --price-decimals 0 or 9");
+  if (any_price(is_pretty)) return;
+  // The finest tick is 500 billionths, and no whole prices move by so much.
+  std::set<std::string_view> on_tick;
+  const auto is_off_tick = [&](std::string_view price) {
+    if (!price.ends_with("000") && !price.ends_with("500"))
+      return !price.empty() && is_stated(price);
+    on_tick.insert(price);
+    return false;
+  };
+  const bool is_short = !has_over(6) && (are_floats || any_price(is_stated));
+  if (is_short && (any_price(is_off_tick) || on_tick.size() < 2)) return;
+  if (is_short || (are_floats && !has_over(9))) {
+    throw Error("the prices may be whole, or billionths; give --price-decimals 0 or 9");
   }
   schema.price_decimals = 9;
 }
@@ -275,9 +286,15 @@ void doubt_folders_symbol(Layout& layout, const Header& header, const ReadOption
   const std::string& value = header.path_cells[*layout.symbol - layout.width()];
   const bool is_count = name.size() < 4 && leading_digits(name) == name.size();
   const std::string& key = header.keys[*layout.symbol];
-  const bool is_loose =
-      !header.types && !name.empty() && !key.starts_with("sym") && key != "ticker";
+  const bool is_firm = key.starts_with("sym") || key == "ticker";
+  const bool is_loose = !header.types && !name.empty() && !is_firm;
   if ((is_count && !is_loose) || heading_key(name) == heading_key(value)) return;
+  // That folder was a column of the table, whose pieces may have any name and a number.
+  if (header.types && is_firm) {
+    static const std::regex kNumber{R"([-_]\d{1,3}$)"};
+    layout.unread_folders.push_back({.value = std::regex_replace(name, kNumber, "")});
+    return;
+  }
   if (is_loose || (std::ranges::any_of(name, absl::ascii_isupper) &&
                    std::ranges::none_of(name, absl::ascii_islower))) {
     throw Error("the folder gives the symbol {}, and the file's name {}; {}", shown(value),
