@@ -10,6 +10,7 @@
 
 #include "base/csv.hpp"
 #include "cli/commands.hpp"
+#include "cli/doubled_rows.hpp"
 #include "cli/export_events.hpp"
 #include "cli/logs.hpp"
 #include "cli/table_output.hpp"
@@ -56,8 +57,9 @@ class QuotePrinter {
   /// `site` is the one whose log this is, or empty. `main` is the head of the main log.
   /// `ties` is null if only one log is printed.
   QuotePrinter(const wire::Head& main, Sites& sites, const std::string& site, bool prints,
-               bool has_splits, const Wanted& wanted, SiteTies* ties)
+               bool has_splits, const Wanted& wanted, SiteTies* ties, DoubledRows& doubled)
       : wanted_(wanted),
+        doubled_(doubled),
         step_(wire::step_of(main.settings())),
         newest_(to_version(main.version())),
         sites_(sites),
@@ -102,7 +104,6 @@ class QuotePrinter {
       note_prices(batch, quotes);
     } else if (prints_) {
       format_rows(batch, quotes);
-      if (!text_.empty()) lines_.insert(batch.line());
     }
     order_.take(record, quotes, text_, row_ends_);
   }
@@ -123,7 +124,7 @@ class QuotePrinter {
             std::ranges::all_of(site_lines, [&](auto& line) { return passed_.contains(line); }));
   }
 
-  /// Those of which it has printed quotes.
+  /// Those that another log owns too, and of which it has had wanted quotes.
   const std::set<std::string>& lines() const { return lines_; }
 
   /// Whether no damage has been passed over.
@@ -138,10 +139,13 @@ class QuotePrinter {
   }
 
   void format_rows(const wire::QuotesRecord& batch, std::span<const Quote> quotes) {
+    const bool is_shared = doubled_.is_shared(batch.line());
     for (const Quote& quote : quotes) {
       const bool is_wanted = wants_symbol(quote);
       Version version = is_wanted ? first_version(quote.time, stored_.sealed(), step_) : Version{};
-      if (!is_wanted || !wanted_.has(version)) {
+      const bool is_due = is_wanted && wanted_.has(version);
+      if (is_due && is_shared) lines_.insert(batch.line());
+      if (!is_due || (is_shared && doubled_.repeats(batch.line(), stored_.cell(quote), quote))) {
         row_ends_.push_back(text_.size());
         continue;
       }
@@ -177,6 +181,7 @@ class QuotePrinter {
   }
 
   const Wanted& wanted_;
+  DoubledRows& doubled_;
   std::set<std::string> passed_;  ///< The sites whose prices have gone beyond what is wanted.
   std::set<std::string> lines_;
   std::chrono::seconds step_;
@@ -307,22 +312,25 @@ std::string print_quotes(Options options) {
   std::string shortfall;
   std::string doubled;
   std::map<std::string, std::string> logs_by_line;
-  // Release 0.5.0 could hand a line over, which left no quote in both logs.
-  const auto owns = [&](const std::string& site, const std::string& line) {
-    return std::ranges::binary_search(read_lines(env, cluster.at_site(site), Archive::kPatience),
-                                      line);
-  };
+  DoubledRows rows;
+  for (const OpenLog& log : logs) {
+    if (logs.size() == 1 || !options.site.empty()) break;
+    for (const std::string& line : read_lines(env, cluster.at_site(log.site), Archive::kPatience)) {
+      rows.add_owner_of(line);
+    }
+  }
   SiteTies ties(main.settings(), write_rows);
   for (OpenLog& log : logs) {
     QuotePrinter printer(main, sites, log.site, options.site.empty() || !log.site.empty(),
                          has_splits, wanted,
-                         options.site.empty() && logs.size() > 1 ? &ties : nullptr);
+                         options.site.empty() && logs.size() > 1 ? &ties : nullptr, rows);
+    rows.begin_log();
     const bool has_left_out = print_log(env, log, wanted.from, site_lines, printer);
     if (!printer.is_undamaged()) shortfall = "damaged parts of the log are left out";
     if (has_left_out) shortfall = "those whose symbols are in doubt are left out";
     for (const std::string& line : printer.lines()) {
       const auto [first, is_new] = logs_by_line.emplace(line, log.site);
-      if (is_new || !owns(first->second, line) || !owns(log.site, line)) continue;
+      if (is_new) continue;
       doubled = fmt::format("line {} is stored by {} and by {}", line, name_log(first->second),
                             name_log(log.site));
     }
@@ -337,7 +345,9 @@ std::string print_quotes(Options options) {
                  options.cluster);
   }
   if (!shortfall.empty()) return "may lack quotes: " + shortfall;
-  return doubled.empty() ? "" : "may have quotes twice: " + doubled;
+  if (doubled.empty()) return {};
+  return fmt::format("may have quotes twice: {}. The {} that are alike in both are printed once",
+                     doubled, rows.repeated());
 }
 
 void export_quotes(const Options& options) {

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 from e2e.test_line_owners import gateways, stored_prices, write_rows
-from support import BINARY, LocalCluster, comove
+from support import BINARY, LocalCluster, comove, wait_for
 from support.bugs import known_bug, promised
 from support.cluster import frozen
 
@@ -33,5 +33,10 @@ def test_a_site_that_was_called_gone_shares_no_row_with_the_main_log(tmp_path):
             cluster.run("retire", "site.east")  # Or the site would serve no export.
         cluster.run("status", "--wait", 60, "--expect", "up")
         prices = stored_prices(cluster, may_fail_for="may have quotes twice: line nyse")
+        said = cluster.run("export", "quotes", check=False).stderr
+        is_doubled = "may have quotes twice" in said
+        wait_for(lambda: ("line nyse is also stored by site.east" in cluster.run(
+            "status", check=False).stdout) == is_doubled)
+    assert prices == list(range(1, 6))
     with promised():
-        assert prices == list(range(1, 6))
+        assert not is_doubled
