@@ -100,6 +100,11 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The disk of {{ $labels.node }} is nearly full, or will be in six hours."}
 
+      - alert: ComoveLogLostEntries
+        expr: comove_log_lost_entries > 0
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.node }} has found that confirmed entries are lost, and `comove status` says how."}
+
       - alert: ComoveLogDamaged
         expr: comove_log_damaged_files > 0
         for: 30m

@@ -39,6 +39,7 @@ bool is_as_expected(const Cluster& cluster, const std::vector<NodeReport>& repor
   if (!alert_trouble(reports).empty()) return false;
   // A user's deleted book must not stop a rolling restart.
   if (expect == "ready") return are_all_ready(reports);
+  if (!lost_entries(reports).empty()) return false;
   if (expect == "due" && screens == Screens::kIdle) return true;
   return screens == Screens::kResults && stopped_rules(reports).empty();
 }

@@ -61,6 +61,7 @@ void IndexFiles::check_place() {
   wire::Summary known;
   known.mutable_place()->set_era(place_.era());
   known.mutable_place()->set_index(place_.index());
+  known.mutable_place()->set_log(place_.log());
   archive_->keep_to(known);
   const auto start_afresh = [this](const wire::Summary& now) {
     if (now.place().era() != place_.era()) place_.clear_origin();
@@ -78,6 +79,7 @@ void IndexFiles::take_place(const wire::Summary& summary) {
   ++checks_;
   place_.set_era(summary.place().era());
   place_.set_index(summary.place().index());
+  place_.set_log(summary.place().log());
   if (place_.origin().empty())
     place_.set_origin(fmt::format("{} {}", place_.era(), place_.index()));
 }

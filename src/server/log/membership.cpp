@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/random.hpp"
+#include "log/storage/birthmark.hpp"
 
 namespace comove::log {
 namespace {
@@ -50,6 +51,12 @@ Voters voters_of(const wire::Roster& roster) {
   std::size_t rank = 0;
   for (const wire::Seat& seat : roster.seats()) voters[rank++] = seat.votes();
   return voters;
+}
+
+std::string advice_on_copies() {
+  return fmt::format(
+      "a folder that was only moved counts again if you delete its file `{}` and restart",
+      kBirthmarkFile);
 }
 
 Membership::Membership(const Config& config, MembersRecord record)
@@ -116,6 +123,9 @@ std::vector<std::string> Membership::names(Voters ranks) const {
 std::string Membership::obstacle() const {
   if (!holds_log()) return "its folder has no log";
   if (seats() == 1 && config_.replicas.size() > 1) return "its folder is that of a single gateway";
+  if (seats() == 1 && is_copy_ && record_.halt.empty()) {
+    return "its folder is a copy, which may lack later quotes; " + advice_on_copies();
+  }
   return record_.halt;
 }
 

@@ -19,6 +19,9 @@ using Voters = std::bitset<wire::kMaxSeats>;
 
 Voters voters_of(const wire::Roster& roster);
 
+/// How a person says that a folder which is a copy lacks nothing.
+std::string advice_on_copies();
+
 /// What a replica's disk says of the membership.
 struct MembersRecord {
   /// Null if it says nothing.
@@ -70,6 +73,10 @@ class Membership {
   /// only, so that no restart makes it one of theirs before Vetting has compared them.
   bool is_nameless() const { return is_nameless_; }
   bool is_refilling() const { return record_.is_refilling; }
+  /// The disk is empty or a copy, and so says nothing of where the log ends.
+  bool is_disk_lost() const { return is_refilling() || is_copy_; }
+  /// The folder is a copy of the one that this replica ran on.
+  void note_copy() { is_copy_ = true; }
   /// Why it can take no part until found(), or nothing. Fit for a user.
   std::string obstacle() const;
   /// It is a single replica with no such obstacle.
@@ -138,7 +145,7 @@ class Membership {
   /// An entry has come, and goes to the disk after this news.
   void note_led() { record_.awaits_leader = false; }
   /// The disk has all that this replica may once have promised.
-  void note_refilled() { record_.is_refilling = false; }
+  void note_refilled() { record_.is_refilling = is_copy_ = false; }
 
   /// Stops a single replica until found().
   void halt(std::string why);
@@ -179,6 +186,7 @@ class Membership {
   /// The last change in the log, until it is committed.
   Entry change_;
   bool is_nameless_ = false;
+  bool is_copy_ = false;
   bool retired_ = false;
   bool started_elsewhere_ = false;
 };

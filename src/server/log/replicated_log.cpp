@@ -1,5 +1,7 @@
 #include "log/replicated_log.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <deque>
 #include <limits>
@@ -12,6 +14,7 @@
 #include "log/archive/joined_reader.hpp"
 #include "log/crosscheck.hpp"
 #include "log/history_repair.hpp"
+#include "log/loss_note.hpp"
 #include "log/raft/holdings.hpp"
 #include "log/raft/member.hpp"
 #include "log/repair.hpp"
@@ -19,6 +22,7 @@
 #include "log/scrubber.hpp"
 #include "log/start_record.hpp"
 #include "log/storage/abandoned.hpp"
+#include "log/storage/birthmark.hpp"
 
 namespace comove::log {
 namespace {
@@ -195,15 +199,21 @@ class Log final : public ReplicatedLog {
     wire::LogPlace place;
     place.set_index(applier_.applied());
     place.set_era(era_at(store_.eras(), place.index()));
+    place.set_log(store_.members().lineage().identity());
     return place;
   }
 
-  Fate fate_of(const wire::LogPlace& place) const override {
+  Fate fate_of(const wire::LogPlace& place) override {
     if (place.era() == 0) return Fate::kKept;
     const wire::Era ours = era_at(store_.eras(), std::min(place.index(), store_.settled()));
     if (ours == 0 || ours == place.era()) return Fate::kKept;
     const bool may_come = place.index() > store_.settled() && ours < place.era() && !told_reign_;
-    return may_come ? Fate::kUnknown : Fate::kLost;
+    if (may_come) return Fate::kUnknown;
+    if (identity() != 0 && place.log() == identity()) {
+      loss_.take(fmt::format("a caller has seen an entry {} of this log, which it no longer has",
+                             place.index()));
+    }
+    return Fate::kLost;
   }
 
   void found(const wire::Roster& roster) override {
@@ -231,7 +241,7 @@ class Log final : public ReplicatedLog {
     const MembersRecord& stored = store_.stored_vote().members;
     const bool stays = members.is_of_earlier_release() || (stored.roster && !stored.is_refilling);
     report.set_is_member(members.obstacle().empty() && !members.is_ending() &&
-                         members.is_seated() && !members.is_refilling() && stays);
+                         members.is_seated() && !members.is_disk_lost() && stays);
     const auto objection = member_.has_rejoined() ? "" : founding_check_.objection();
     // One that is about to start again does not show the log that it will have.
     report.set_is_checked(scrubber_.has_checked() && store_.is_sure_of_damage() &&
@@ -302,7 +312,10 @@ class Log final : public ReplicatedLog {
             .dispute = peers_.dispute()};
   }
 
-  void describe(wire::NodeStatus& status) const override { member_.checkup().describe(status); }
+  void describe(wire::NodeStatus& status) const override {
+    member_.checkup().describe(status);
+    status.set_loss(loss_.describe());
+  }
 
  private:
   struct Pending {
@@ -443,6 +456,16 @@ class Log final : public ReplicatedLog {
     turn();
   }
 
+  void mark_folder() {
+    if (!knows_births(env_.disk())) return;
+    attempt(
+        store_.sealed_segments().upkeep_lane(),
+        [&disk = env_.disk(), log = roster().lineage().identity()] { make_birthmark(disk, log); },
+        [](const std::string& error) {
+          if (!error.empty()) spdlog::warn("log: a copy of this folder will not show: {}", error);
+        });
+  }
+
   void wake() {
     if (!turn_) {
       turn_ = env_.after({}, [this] { turn(); });
@@ -452,6 +475,11 @@ class Log final : public ReplicatedLog {
   void turn() {
     turn_.reset();
     if (member_.is_abandoned() || crosscheck_.is_abandoned()) {
+      if (!store_.members().is_nameless()) {
+        loss_.take_now(
+            "it had entries that the other gateways went on without, and keeps them in its aside-* "
+            "files");
+      }
       mark_abandoned(env_.disk());
       throw StartAgain(
           "log: this folder holds a history that was abandoned when the log was restored; its "
@@ -465,6 +493,7 @@ class Log final : public ReplicatedLog {
     // Until then it may not know that the log has an archive.
     if (applier_.applied() >= store_.checkpoints().latest()->index()) retainer_.poll();
     start_record_.poll();
+    if (member_.has_rejoined() && !std::exchange(is_marked_, true)) mark_folder();
     if (const std::optional<Instant> until = member_.pump(); until && !shipment_) {
       shipment_ = env_.after(*until - env_.now(), [this] {
         shipment_.reset();
@@ -589,6 +618,8 @@ class Log final : public ReplicatedLog {
   Listener& listener_;
   Store store_;
   StartRecord start_record_;
+  LossNote loss_{env_, store_.sealed_segments().upkeep_lane()};
+  bool is_marked_ = false;
   Reader reader_;
   std::shared_ptr<archive::Blobs> blobs_;
   archive::JoinedReader joined_;

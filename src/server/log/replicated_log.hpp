@@ -315,9 +315,10 @@ class ReplicatedLog {
   virtual wire::LogPlace place() const = 0;
 
   /// What has become of a place() that some replica once gave. One that is ahead of this replica is
-  /// kept unless there is a sign that it is not.
+  /// kept unless there is a sign that it is not. If it is lost, and no restore explains that,
+  /// describe() tells of it from then on.
   enum class Fate { kKept, kLost, kUnknown };
-  virtual Fate fate_of(const wire::LogPlace& place) const = 0;
+  virtual Fate fate_of(const wire::LogPlace& place) = 0;
 
   /// Makes this replica a founder of a new log, from wire::plan_founding(). Only a person's word is
   /// ground for that. Entries on the disk stay, so the replicas that have some must be told first.

@@ -185,6 +185,13 @@ std::string alert_trouble(const std::vector<NodeReport>& reports) {
   return found != reports.end() ? found->status.alert_trouble() : "";
 }
 
+std::string lost_entries(const std::vector<NodeReport>& reports) {
+  const auto found = std::ranges::find_if(
+      reports, [](const NodeReport& report) { return !report.status.loss().empty(); });
+  if (found == reports.end()) return {};
+  return fmt::format("{}: {}", found->status.name(), found->status.loss());
+}
+
 std::string stopped_rules(const std::vector<NodeReport>& reports) {
   // Each publisher tells of its own, as in "3 (stale), 1 (no such book)".
   std::map<std::string, int> by_reason;
@@ -221,6 +228,9 @@ std::string outlook_text(const Cluster& cluster, const std::vector<NodeReport>& 
     } else if (log.waits) {
       text += remedy(log, site, file);
     }
+  }
+  if (const std::string loss = lost_entries(reports); !loss.empty()) {
+    text += fmt::format("Confirmed data is LOST, says {}.\n", loss);
   }
   if (const std::string trouble = alert_trouble(reports); !trouble.empty()) {
     text += fmt::format("ALERTS are missed: {}.\n", trouble);

@@ -16,6 +16,9 @@ std::vector<std::string> lacking_roles(const Cluster& cluster,
 /// What keeps alerts from their owners, or else empty text.
 std::string alert_trouble(const std::vector<NodeReport>& reports);
 
+/// Which gateway knows that its log lacks confirmed entries, and how. Empty if none does.
+std::string lost_entries(const std::vector<NodeReport>& reports);
+
 /// How many rules are stopped and why, whoever must mend that, or else empty text.
 std::string stopped_rules(const std::vector<NodeReport>& reports);
 

@@ -84,6 +84,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"log_bytes", "The size of this gateway's log on disk, its history included"},
     {"log_history_bytes", "The part of that size which holds steps and results without quotes"},
     {"log_damaged_files", "Files of the log that are damaged or missing, and not yet repaired"},
+    {"log_lost_entries", "1 if the log is known to lack entries that it had confirmed"},
     {"archive_age_seconds", "How long ago the archive got its newest restore point"},
     {"archive_failing", "1 if this gateway's last turn at the archive failed, or that is damaged"},
     {"instruments", "Instruments that have quoted or moved lately"},

@@ -185,6 +185,7 @@ std::string status_json(const Reports& reports) {
         {"active_format", known(status.active_format() != 0, status.active_format())},
         {"data", known(report.answered, status.data())},
         {"detail", status.detail()},
+        {"loss", known(!status.loss().empty(), status.loss())},
         {"slow", known(status.has_vitals(), slow_json(status))},
         {"lines", known(status.leader(), lines_json(status))},
         {"stalled_views", known(status.leader(), boost::json::array(status.stalled_views().begin(),

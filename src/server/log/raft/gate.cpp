@@ -135,7 +135,7 @@ Position Gate::furthest_without(std::size_t absent) const {
 bool Gate::are_most_empty() const {
   Voters empty;
   for (std::size_t rank = 0; rank < peers_.size(); ++rank) {
-    empty[rank] = rank == rank_ ? members_.is_refilling() : peers_[rank].is_empty;
+    empty[rank] = rank == rank_ ? members_.is_disk_lost() : peers_[rank].is_empty;
   }
   return (empty & voters_).count() > voters_.count() / 2;
 }

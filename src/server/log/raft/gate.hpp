@@ -33,8 +33,8 @@ namespace comove::log {
 ///   entry can then commit more than they have. A fence is kept in memory, so that a replica whose
 ///   disk is full can take one. So every gate takes over its peers' fences.
 ///
-/// The second holds only while most voters have their disks. If more than half are empty or hold
-/// another log, there is no floor, and the log waits for a person to restore it.
+/// The second holds only while most voters have their disks. If more than half are empty, are
+/// copies or hold another log, there is no floor, and the log waits for a person to restore it.
 ///
 /// A peer's checkpoint counts as its log does, since it shows what was committed. If no log goes
 /// that far, nobody reaches the floor, and the log waits for a restore too.

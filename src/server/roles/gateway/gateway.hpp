@@ -11,6 +11,7 @@
 #include "roles/gateway/archive_entry.hpp"
 #include "roles/gateway/attachments/carrier.hpp"
 #include "roles/gateway/attachments/renewer.hpp"
+#include "roles/gateway/gone_witness.hpp"
 #include "roles/gateway/ingest/feed_service.hpp"
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/lists/list_service.hpp"
@@ -92,6 +93,7 @@ class Gateway : public Role, private log::Listener {
   /// The oldest step that retention must keep. Empty until a seal has been applied.
   std::optional<log::Mark> keep_from_;
   std::unique_ptr<log::ReplicatedLog> log_;
+  GoneWitness witness_{env_, cluster_, *log_, name_};
   AttachmentCarrier carrier_{env_, cluster_, name_, *log_, committed_};
   Unpacker unpacker_;
   Checkpointer checkpointer_;
