@@ -13,3 +13,5 @@
 **A regression,** found by a tester (a model). After `gateways replace` in a drill, every running node refused all its gateways, since the file that it had read listed a seat that was gone.
 A process now remembers a drill that its file has once meant. The test is `test_the_nodes_of_a_drill_go_on_once_a_gateway_is_replaced`.
 A new feed was also refused while a drill grew to five gateways, as the file lists them before they have seats. Three gateways in common are now enough. That case has only the tester's script.
+
+**Producers of 0.8.0** could still feed a drill at an address in their file. They are known by a greeting without `dialed`, and a drill now refuses them, so a trial feed needs a newer client. The test is `test_a_drill_takes_no_producer_that_cannot_tell_it_from_the_real_log`.

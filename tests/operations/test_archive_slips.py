@@ -4,12 +4,14 @@ import contextlib
 import os
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import time
 
 import pytest
 
+from faults import wire
 from operations.test_procedures import send, stored
 from support import LocalCluster, comove, wait_for
 from support.api import ask
@@ -306,6 +308,16 @@ def test_a_drill_at_a_dead_gateways_address_gets_no_real_quote(tmp_path, host, s
         client = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
         fed = subprocess.run([sys.executable, "-c", script], env=client, capture_output=True)
         assert fed.returncode == 1 and b"Error" in fed.stderr and b"TypeError" not in fed.stderr
+
+
+def test_a_drill_takes_no_producer_that_cannot_tell_it_from_the_real_log(tmp_path):
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        cluster.restore("--drill")
+        hello = {1: 1, 2: f"nodes{cluster.port}".encode(), 3: b"old", 4: wire.PURPOSE_FEED}
+        with socket.create_connection(("127.0.0.1", cluster.port + 2), timeout=60) as producer:
+            producer.sendall(wire.frame({wire.HELLO: hello}))
+            assert b"is a drill's" in producer.recv(4096)
+        send(cluster, "TRIAL")
 
 
 def test_the_books_outlast_an_archive_that_is_switched_off_just_after_a_restore(tmp_path):
