@@ -30,7 +30,7 @@ A short overlap within a large input escapes the sample. So does a symbol that s
 | **Whether the times were local, and given a zone** | Chosen too. A loop that starts again comes to files that the bookmark is not of. |
 
 Two different zones alone prove nothing, since one line may carry Tokyo and then London, and summer time moves a zone by an hour. So they must be further apart, and share a symbol.
-A file that is fed again with another `--date` passes for that day's.
+Another `--date` shows by [a fingerprint of the first rows](bugs/file-fed-again-with-its-zone.md).
 
 ## Cost
 

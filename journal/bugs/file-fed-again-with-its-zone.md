@@ -13,3 +13,10 @@
 **Found later,** by a second model. New York's file with `--zone` was refused after London's in UTC. Any change of zone now counts only if the input has the last one's first symbol, or else starts with the same row.
 And a Spark file that 0.8.0 had fed with a needless `--zone` was stored again, now that its times are read rightly. A bookmark with no first row is tried at that offset too.
 The tests are `test_one_line_may_carry_two_markets_in_turn` and the next. A bookmark of 0.8.0 still cannot show that an earlier file of a loop, or a wrong zone, is being corrected.
+
+**Found again,** by a third model: the last file opened with a symbol that an earlier one lacked, so that one was stored again. Another `--date` always was.
+The cursor now has eight symbols of the last input, and a fingerprint of each of the last 32: its rows up to the eighth move of a price, with their spacing and without the date of the flag.
+A first row alone would not do for dates, since two days may open alike, and a snapshot with no move may be the same on both. The cost is up to 660 bytes in a bookmark, and 130 for a followed file, whose batches are small.
+The tests are `test_nor_is_it_if_the_last_file_opens_with_a_new_symbol` and the two after it.
+
+**Still open** for a bookmark of 0.8.0, which has none of this: `tests/bugs/test_zone_after_an_upgrade.py`. Refusing each western `--zone` after one would refuse every sound hourly loop once.

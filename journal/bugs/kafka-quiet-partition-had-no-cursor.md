@@ -17,3 +17,6 @@ A partition of heartbeats alone would now have stopped a run once retention pass
 
 **What the fix broke.** A second model found that a partition whose prices had unknown names passed for one of heartbeats, so the flags that its warning asked for stored nothing.
 The cursor now stays once a skipped message names a symbol, has a number with a fraction, or is no JSON. The test is `test_a_partition_of_unknown_prices_waits_for_its_flags`.
+
+A third model got past that with whole prices, and a symbol under `code`. The rule listed signs of a quote, so what it did not list was lost. It now lists the exception: any digit outside the time holds the cursor, unless the message says `heartbeat`.
+A heartbeat with a counter and another name holds it too, as in 0.8.0, so retention can then make a restart ask for `--skip-lost`. Reading such a partition again from its start at each run was weighed: it needs no guess, but would hide what retention took in between.

@@ -32,3 +32,6 @@ Three million trades in ten venues' folders take 0.97 to 1.06 s of processor tim
 A third model found that `TS,BP,AP` below `symbol=AAPL` now passed for a wide table of two stocks. Parquet below a symbol's folder is long again, as in 0.8.0, and so is text that has headings of prices.
 It also found `5.csv`, `7203.csv` and a lone `btcusdt.csv` still named `spot`. No rule on the name can tell `btcusdt` from `quotes`, so the key decides: unless it says symbol or ticker, a text file with any other name stops the job.
 `instrument=XOM/quotes.csv` now needs a flag, and 0.8.0 gave it a wrong symbol. The tests are `HeadingsOfPricesInCapitals...`, `AKeyDoesNotHideTheSymbolsInNames` and `test_short_headings_below_*`. No further tester has tried these two fixes.
+
+Parquet below `symbol=` was also refused for names such as `AAPL_NBBO` and `Q1`, and for overlapping `data-0` and `data-1`. That folder was a column of the table, so any name passes. Files whose names differ by more than a number are still compared, which keeps two contracts apart.
+Databento's billionths under $0.001 passed for whole prices. If they differ and are all multiples of its finest tick, the job now asks. One such price alone still passes, since 42,000 may be an index. The tests are in `tests/e2e/parquet_cases.py`.

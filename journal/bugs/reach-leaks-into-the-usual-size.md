@@ -14,8 +14,8 @@ The reference's `scales()` left out the pooling of thin bars, which explains 6 o
 
 **Cost.** One more pass over the listings at each seal. A replay of a file with silent names can give other residual digests than 0.8.0 did.
 
-**Found again** by a model that tested the fix: the cluster's window need not be a file's 300. The count now covers at most 300 steps, which mends longer windows. **Shorter ones are still open**, and the test above expects `[30]` to fail. Three ways were weighed, and none was built:
+**Found again** by a model that tested the fix: the cluster's window need not be a file's 300. Counting at most 300 steps mended only longer windows. The count now always covers 300, and takes in the forgotten instruments by the prices that are kept for their gaps. That needs no new state. The test has windows of 30, 300 and 400, with and without a long view. These were not built:
 
 - Counting over `max_gap` alone depends on no view. But it would raise a thin market's sizes at the upgrade, so rules on deviations would miss losses for some days.
 - Counting over the residual view's window makes the usual figures depend on the views again.
-- Keeping every listing for at least 300 steps is the likely fix. It changes `instruments` for all short windows, and needs a format.
+- Keeping every listing for at least 300 steps changes `instruments` for all short windows.

@@ -13,3 +13,5 @@
 That fix read footnotes as it reads titles, and another tester found it refusing "4:05 p.m." and "$500,000", while it missed a remark under the headings. Every remark is now searched, for a unit's word with no number before it.
 
 A third tester found that this let "in 1,000 USD", "x1000", "£m" and "GBp" through, and a negative row `INTEREST` vouch for signs. Those words are now listed too. It remains a list, so others will get through.
+
+That tester also found sound files refused, which now pass: a lone short in `RDSa.L` or `BRKb`, "Weight vs Benchmark", "Allocation Drift", "up to one million dollars" and a telephone number. A lone short in the stock `LOAN` still needs a flag, since a loan is spelt the same.

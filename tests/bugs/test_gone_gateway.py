@@ -1,5 +1,6 @@
 """Nothing tells a gateway that is gone from one that is cut off."""
 
+import contextlib
 import shutil
 
 from operations.test_procedures import send, stored
@@ -72,5 +73,10 @@ def test_gateways_that_are_called_gone_acknowledge_nothing_that_is_lost(tmp_path
             cluster.spawn("node", "--name", name, "--data", tmp_path / f"127.0.2.{number}")
         cluster.wait_for_gateways()
         symbols = stored(cluster)
+        is_silent = symbols.count("PRECIOUS") < acked
+        with contextlib.suppress(AssertionError):
+            wait_for(lambda: not is_silent or any(node["loss"] for node in cluster.nodes("gateway")))
+            is_silent = False
+    assert not is_silent
     with promised():
         assert symbols == ["BEFORE", "AFTER"] + ["PRECIOUS"] * acked

@@ -27,8 +27,8 @@ class FeedService {
   /// Dials the leader as a producer would. Returns null unless another gateway is known to lead.
   using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
 
-  FeedService(Env& env, const log::ReplicatedLog& log, const Ledger& committed,
-              const ClusterClock& clock, DialLeader dial_leader)
+  FeedService(Env& env, log::ReplicatedLog& log, const Ledger& committed, const ClusterClock& clock,
+              DialLeader dial_leader)
       : env_(env),
         log_(log),
         committed_(committed),
@@ -126,7 +126,7 @@ class FeedService {
   void announce(Producer& producer) const;
 
   Env& env_;
-  const log::ReplicatedLog& log_;
+  log::ReplicatedLog& log_;
   const Ledger& committed_;
   const ClusterClock& clock_;
   DialLeader dial_leader_;
