@@ -38,7 +38,6 @@ PLAIN = [
         ("P&L % of NAV", "-0.1%"), ("Active Weight", "-1.2%"), ("Currency Rate", "1.000"),
         ("Weight vs Benchmark", "-1.2%"), ("Allocation Drift", "-1.2%"))),
     "Symbol,Value\nXOM,12\nCVX,-8\nInsured up to one million dollars. Call 0800 000 123\n",
-    *(f"Symbol,Value,Sector\nXOM,12,Oil\n{short},-8,Gas\n" for short in ("RDSa.L", "BRKb")),
     'Symbol,Value\nXOM,12\nCVX,-8\n"Made at 4:05 p.m. Insured up to $500,000, or $1 million."\n',
     "Symbol,Market Value (in EUR)\nXOM,12\nCVX,-8\n",
 ]
@@ -49,6 +48,11 @@ def by_command(folder, text):
     (folder / "same.csv").write_text(text)
     done = comove("books", "read", folder / "same.csv", check=False)
     return None if done.returncode else sum(json.loads(done.stdout)["positions"].values())
+
+
+@pytest.mark.parametrize("short, net", [("RDSa.L", 4), ("BRKb", 4), ("CFDs", None)])
+def test_a_short_in_a_class_of_shares_shows_that_values_have_signs(tmp_path, short, net):
+    assert by_command(tmp_path, f"Symbol,Value,Sector\nXOM,12,Oil\n{short},-8,Gas\n") == net
 
 
 def asked(page):

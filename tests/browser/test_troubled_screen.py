@@ -15,6 +15,7 @@ from selenium.webdriver.common.keys import Keys
 from support import LocalCluster, wait_for
 from support.page import Page
 from support.planned import PlannedCluster
+from support.restoring import snapshot
 from support.small_market import BANKS, ENERGY, START, start_feed, write_prices
 
 
@@ -272,7 +273,7 @@ def test_history_that_a_restore_has_lost_leaves_the_screen(cluster, page, tmp_pa
     gateways = cluster.nodes("gateway")
     with paused(*pids(cluster, "gateway")):
         for gateway in gateways:
-            shutil.copytree(gateway["data"], tmp_path / gateway["name"])
+            snapshot(gateway["data"], tmp_path / gateway["name"])
     cluster.run("feed", write_prices(tmp_path / "prices.csv", [ENERGY], seconds=500))
     page.visit(cluster, f"?at={START + 450}")
     page.await_text("#members", "XOM")

@@ -8,6 +8,7 @@ from selenium.webdriver.common.keys import Keys
 
 from support import LocalCluster, wait_for
 from support.cluster import frozen
+from support.restoring import snapshot
 from support.small_market import BANKS, ENERGY, START, start_feed, write_prices
 
 LONG_STEP = ["--searchers", 1, "--step", 30, "--window", 30]
@@ -69,7 +70,7 @@ def test_a_lost_logs_events_and_sizes_leave_a_page_that_saw_no_rewind(page, tmp_
         gateways = cluster.nodes("gateway")
         cluster.stop()
         for gateway in gateways:
-            shutil.copytree(gateway["data"], tmp_path / gateway["name"])
+            snapshot(gateway["data"], tmp_path / gateway["name"])
         cluster.start()
         cluster.run("feed", tmp_path / "later.csv", "--line", "later")
         page.visit(cluster, f"?at={START + 450}")

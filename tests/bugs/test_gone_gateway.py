@@ -75,7 +75,8 @@ def test_gateways_that_are_called_gone_acknowledge_nothing_that_is_lost(tmp_path
         symbols = stored(cluster)
         is_silent = symbols.count("PRECIOUS") < acked
         with contextlib.suppress(AssertionError):
-            wait_for(lambda: not is_silent or any(node["loss"] for node in cluster.nodes("gateway")))
+            wait_for(lambda: not is_silent or any(
+                "a caller has seen" in (node["loss"] or "") for node in cluster.nodes("gateway")))
             is_silent = False
     assert not is_silent
     with promised():

@@ -243,10 +243,10 @@ def test_short_headings_below_a_symbols_folder_are_no_symbols(tmp_path):
 @pytest.mark.parametrize("kind", [float, int])
 def test_billionths_under_a_thousandth_are_asked_about(kind, tmp_path):
     file = tmp_path / "book"
-    pq.write_table(pa.table({"ts_recv": [START], "symbol": ["A"], "bid_px_00": [kind(400_000)],
+    pq.write_table(pa.table({"ts_recv": [START], "symbol": ["A"], "bid_px_00": [kind(499_500)],
                              "ask_px_00": [kind(500_000)]}), file)
     assert "--price-decimals 0 or 9" in comove("read", file, check=False).stderr
-    assert read(file, "--price-decimals", 9).split()[1] == f"{START},A,0.0004,0.0005"
+    assert read(file, "--price-decimals", 9).split()[1] == f"{START},A,0.0004995,0.0005"
 
 
 @pytest.mark.parametrize("names", [["XOM_NBBO"], ["XOM-0"], ["Q1"], ["data-0", "data-1"]])

@@ -5,6 +5,7 @@ import shutil
 
 from support import LocalCluster, comove, json_lines, wait_for
 from support.faithful import SHORT_WINDOW, digests
+from support.restoring import snapshot
 
 START = 1_700_000_000
 LOST = range(START + 11, START + 21)
@@ -29,7 +30,7 @@ def test_what_a_site_has_dropped_is_named_after_the_main_log_is_restored(tmp_pat
         feed(START, 10, rate=1000)
         cluster.stop()
         for folder in cluster.folder.glob("gateway-?"):
-            shutil.copytree(folder, tmp_path / "backup" / folder.name)
+            snapshot(folder, tmp_path / "backup" / folder.name)
         cluster.start()
         feed(START + 10, 10, rate=1000)
         feed(START + 20, 400, rate=50_000)  # It fills the first segment.

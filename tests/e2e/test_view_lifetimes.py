@@ -10,6 +10,7 @@ from pathlib import Path
 
 from support import LocalCluster, json_lines, wait_for
 from support.nodes import NodeCluster
+from support.restoring import snapshot
 from support.small_market import BANKS, ENERGY, LONERS, START, write_prices
 
 SMALL = ["--searchers", 1, "--window", 20, "--min-moves", 5]
@@ -119,7 +120,7 @@ def test_nodes_that_outlive_a_restore_drop_what_the_log_has_lost(tmp_path):
     def copy(source, target):
         for folder in source.glob("gateway-?"):
             shutil.rmtree(target / folder.name, ignore_errors=True)
-            shutil.copytree(folder, target / folder.name)
+            snapshot(folder, target / folder.name)
 
     with LocalCluster(tmp_path / "data", *SMALL) as cluster:
         feed(cluster, 0, 25)

@@ -10,7 +10,7 @@ import pytest
 from operations.test_mixed_files import Gateways
 from operations.test_procedures import stored
 from support import BINARY, LocalCluster, comove, json_lines, wait_for
-from support.restoring import restore_folders, restore_words
+from support.restoring import restore_folders, restore_words, snapshot
 
 THREE = "gateway-1", "gateway-2", "gateway-3"
 
@@ -69,7 +69,7 @@ def grown(tmp_path):
         found(gateways.old)
         assert is_acknowledged(gateways.old, "ALONE", 60)
         gateways.kill("gateway-1")
-        shutil.copytree(tmp_path / "gateway-1", tmp_path / "early")
+        snapshot(tmp_path / "gateway-1", tmp_path / "early")
         start_three(gateways, founds=True)
         assert is_acknowledged(gateways.new, "GROWN", 60)
         gateways.kill(*THREE)

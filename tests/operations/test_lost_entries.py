@@ -16,7 +16,7 @@ from operations.test_upgraded_site import RELEASE
 from support import BINARY, json_lines, wait_for
 from support.nodes import NodeCluster
 from support.python_client import install_python_client
-from support.restoring import move_away, restore_folders, restore_words
+from support.restoring import move_away, restore_folders, restore_words, snapshot
 from support.small_market import BANKS, ENERGY, START, write_prices
 
 PRINT_STORED_NUMBER = """
@@ -152,7 +152,7 @@ def test_a_damaged_backup_on_every_gateway_does_not_hide_its_loss(tmp_path):
         flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
         for name in ("gateway-2", "gateway-3"):
             shutil.rmtree(tmp_path / name)
-            shutil.copytree(folder, tmp_path / name)
+            snapshot(folder, tmp_path / name)
         cluster.start_nodes(*cluster.names("gateway"))
         found_after_the_loss(cluster)
 
@@ -197,7 +197,7 @@ def test_so_does_one_of_damaged_copies_that_have_elected_a_leader(tmp_path: Path
         flip_bit(segment, segment.read_bytes().index(b"PRECIOUS"))
         for name in names[1:]:
             shutil.rmtree(tmp_path / name)
-            shutil.copytree(backup, tmp_path / name)
+            snapshot(backup, tmp_path / name)
         cluster.start_nodes(*names)
         cluster.wait_for_gateways()
         assert "The later quotes are left out" in cluster.restore("--accept-loss")

@@ -98,7 +98,9 @@ def test_whoever_has_seen_more_than_a_snapshot_has_makes_that_known(tmp_path, wi
         feed = cluster.spawn("gen", "--instruments", 20, "--history", 0)
         wait_for(lambda: cluster.node("gateway-1")["version"])
         if witness == "publisher":
-            wait_for(lambda: (cluster.folder / "publisher-1/index").exists())
+            last = wait_for(cluster.latest)["version"]
+            search = f"/v1/events?from={last - 9}&to={last}&symbol=XOM"  # It renews its place.
+            wait_for(lambda: cluster.get(search)[0] == 200)
             feed.terminate()
             feed.wait(60)
         cluster.stop_nodes(*names)
@@ -128,7 +130,8 @@ def test_a_newer_folder_that_returns_after_snapshots_makes_the_loss_known(tmp_pa
         copy(cluster, names, tmp_path)
         cluster.start_nodes(*names)
         send(cluster, "ACKNOWLEDGED", "--line", "precious")
-        wait_for(lambda: b"precious" in (cluster.folder / "gateway-3/checkpoint").read_bytes())
+        checkpoint = cluster.folder / "gateway-3/checkpoint"
+        wait_for(lambda: checkpoint.exists() and b"precious" in checkpoint.read_bytes())
         stop_marked(cluster, names)
         copy(cluster, names[2:], tmp_path / "newer")
         put_back(cluster, names, tmp_path, is_snapshot=True)

@@ -5,6 +5,7 @@ import subprocess
 
 from e2e.test_floors import follow, rows, write
 from support import BINARY, LocalCluster, wait_for
+from support.restoring import snapshot
 
 TWIN = ("--twin", "day")
 
@@ -16,7 +17,7 @@ def test_a_twin_that_has_yet_to_send_anything_notices_a_restore(tmp_path):
         cluster.stop()
         copies = sorted(cluster.folder.glob("gateway-*/"))
         for folder in copies:
-            shutil.copytree(folder, backup / folder.name)
+            snapshot(folder, backup / folder.name)
         cluster.start()
         follow(cluster, write(tmp_path, rows(0, 200)), [*range(200)], *TWIN)
 

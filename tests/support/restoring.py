@@ -43,6 +43,11 @@ def place(parent, name):
     return parent / name
 
 
+def snapshot(folder, to):
+    """Copies a gateway's folder as a snapshot of its disk would, with no sign of being a copy."""
+    shutil.copytree(folder, to, ignore=shutil.ignore_patterns("born"))
+
+
 def destroy(cluster):
     cluster.stop()
     for folder in cluster.folder.glob("*-[0-9]/"):

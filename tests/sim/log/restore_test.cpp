@@ -113,7 +113,7 @@ TEST_P(Restored, APlaceOfTheAbandonedHistoryIsKnownToBeLost) {
   set_clocks(cluster, clock_error);
   cluster.restore(first, 0);
   run(cluster, 1s);
-  const ReplicatedLog& log = cluster.log(cluster.settle());
+  ReplicatedLog& log = cluster.log(cluster.settle());
   EXPECT_EQ(log.fate_of(kept), ReplicatedLog::Fate::kKept);
   EXPECT_EQ(log.fate_of(soon), ReplicatedLog::Fate::kLost);
   EXPECT_EQ(log.fate_of(late), ReplicatedLog::Fate::kLost);
