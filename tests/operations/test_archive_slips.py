@@ -4,12 +4,14 @@ import contextlib
 import os
 import re
 import shutil
+import socket
 import subprocess
 import sys
 import time
 
 import pytest
 
+from faults import wire
 from operations.test_procedures import send, stored
 from support import LocalCluster, comove, wait_for
 from support.api import ask
@@ -152,6 +154,38 @@ def test_a_site_that_is_founded_anew_goes_on_in_the_same_places(tmp_path):
         cluster.run(*restoring, tmp_path / "former", "--displaced", 1)
 
 
+@pytest.mark.parametrize("source", ["folder", "backup", "archive"])
+def test_a_restore_has_a_sites_later_quotes_or_says_that_it_lacks_them(tmp_path, source):
+    archive, backup = place(tmp_path, "archive"), place(tmp_path, "backup")
+
+    def main_reach():
+        said = comove("archive", "verify", "--from", archive, check=False).stdout
+        return int(re.search(r"main log: up to version (\d+)", said)[1])
+
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        with added_site(cluster):
+            send(cluster, "FIRST", "--line", "east")
+            cluster.run("archive", "set", "--to", archive, "--every", 1)
+            cluster.run("backup", "--to", backup)
+        folders = move_away(cluster, "east")
+        sources = {"folder": folders, "backup": [backup], "archive": [archive]}[source]
+        use = "--read-only" if source == "folder" else "--take-over"
+        cluster.run("restore", "--site", "east", "--from", *sources, use, "--data", cluster.folder)
+        with added_site(cluster):
+            sent_at = time.time()
+            send(cluster, "LATER", "--line", "east-2")
+            wait_for(lambda: main_reach() > sent_at)
+        checked = comove("archive", "verify", "--from", archive, check=False)
+        words = "restore", "--from", archive, "--read-only", "--data", tmp_path / "new"
+        if source == "archive":
+            assert checked.returncode == 0
+            cluster.run(*words)
+        else:
+            assert checked.returncode == 1 and "restored from elsewhere" in checked.stderr
+            assert "restored from elsewhere" in refusal(cluster, *words)
+            cluster.run(*words, "--accept-loss")
+
+
 def test_a_line_is_not_restored_beside_a_site_that_has_taken_it_since(tmp_path):
     with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
         def copy_main(name):
@@ -274,6 +308,16 @@ def test_a_drill_at_a_dead_gateways_address_gets_no_real_quote(tmp_path, host, s
         client = os.environ | {"PYTHONPATH": install_python_client(tmp_path / "client")}
         fed = subprocess.run([sys.executable, "-c", script], env=client, capture_output=True)
         assert fed.returncode == 1 and b"Error" in fed.stderr and b"TypeError" not in fed.stderr
+
+
+def test_a_drill_takes_no_producer_that_cannot_tell_it_from_the_real_log(tmp_path):
+    with NodeCluster(tmp_path / "cluster", SETTINGS, gateway=1) as cluster:
+        cluster.restore("--drill")
+        hello = {1: 1, 2: f"nodes{cluster.port}".encode(), 3: b"old", 4: wire.PURPOSE_FEED}
+        with socket.create_connection(("127.0.0.1", cluster.port + 2), timeout=60) as producer:
+            producer.sendall(wire.frame({wire.HELLO: hello}))
+            assert b"is a drill's" in producer.recv(4096)
+        send(cluster, "TRIAL")
 
 
 def test_the_books_outlast_an_archive_that_is_switched_off_just_after_a_restore(tmp_path):
