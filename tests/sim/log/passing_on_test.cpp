@@ -115,6 +115,26 @@ TEST_P(PassingOn, AHandOverWorksThoughItsInvitationOvertakesWhatIsPassedOn) {
       [&] { return cluster->leader().value_or(leader) != leader; }, 50ms));
 }
 
+TEST_P(PassingOn, NewsOfACommitDoesNotWaitForEntriesThatAreWithACarrier) {
+  start(0);
+  cluster->load_period.reset();
+  cluster->world().run_for(100ms);
+  cluster->network().conditions = {.min_delay = 2ms, .max_delay = 2ms};
+  const Index first = cluster->append(leader);
+  tamper = [&](std::size_t from, std::size_t, wire::LogMessage& message) {
+    return !is_passed_on(from, message) || message.append().previous().index() < first;
+  };
+  cluster->world().run_for(1ms);
+  const Index second = cluster->append(leader);
+  cluster->world().run_for(25ms);
+  int waiting = 0;
+  for (std::size_t rank = 0; rank < 5; ++rank) {
+    EXPECT_GE(cluster->status(rank).applied, first) << rank;
+    waiting += cluster->status(rank).applied < second ? 1 : 0;
+  }
+  EXPECT_EQ(waiting, 2);
+}
+
 TEST_P(PassingOn, LeavesOutFollowersOfAnEarlierRelease) {
   start(0);
   tamper = [](std::size_t, std::size_t, wire::LogMessage& message) {

@@ -1,5 +1,6 @@
 #include "log/raft/sorter.hpp"
 
+#include <algorithm>
 #include <utility>
 
 #include "log/raft/core.hpp"
@@ -17,6 +18,7 @@ void Sorter::receive(std::size_t peer, wire::LogAppend& append) {
   const Index before = store_.last().index;
   if (append.has_leader() && append.previous().index() > before) {
     validate(append);
+    take_commit(append);
     if (early_.empty()) idle_ticks_ = 0;
     early_.emplace(append.previous().index(), std::move(append));
     return;
@@ -36,6 +38,19 @@ void Sorter::tick() {
   if (early_.empty() || ++idle_ticks_ < kPatienceTicks) return;
   take_first();
   early_.clear();
+}
+
+/// A log that ends in the leader's term is the start of the leader's.
+void Sorter::take_commit(const wire::LogAppend& early) {
+  const Position last = store_.last();
+  if (last.term != early.term() || std::min(early.committed(), last.index) <= store_.committed()) {
+    return;
+  }
+  wire::LogAppend news;
+  news.set_term(early.term());
+  to_wire(last, news.mutable_previous());
+  news.set_committed(early.committed());
+  take_(source_.value().leader, news);
 }
 
 void Sorter::take_first() {

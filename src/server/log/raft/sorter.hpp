@@ -25,7 +25,7 @@ class Sorter {
 
   Sorter(const Store& store, Take take) : store_(store), take_(std::move(take)) {}
 
-  /// `take` gets it now or later, or never.
+  /// `take` gets it now or later, or never. What it says is committed counts at once.
   void receive(std::size_t peer, wire::LogAppend& append);
 
   /// The peer's link to us has closed, or been replaced.
@@ -41,6 +41,7 @@ class Sorter {
     bool operator==(const Source&) const = default;
   };
 
+  void take_commit(const wire::LogAppend& early);
   void take_first();
 
   const Store& store_;
