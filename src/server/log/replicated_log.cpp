@@ -26,6 +26,8 @@ namespace {
 /// A replica that was level counts as catching up again once it is this many entries behind.
 constexpr Index kMaxLagEntries = 2000;
 constexpr Duration kCheckpointAskPeriod = 200ms;
+/// An urgent entry of this size, such as a large market's seal, leaves before the turn ends.
+constexpr std::size_t kWorthShippingBytes = 64 << 10;
 
 /// Joins the parts, and runs them in turns: whatever one pass of the loop brought in is written,
 /// shipped and applied together.
@@ -78,6 +80,7 @@ class Log final : public ReplicatedLog {
     if (is_urgent) last_urgent_ = index;
     pending_.push_back({index, bytes, env_.now()});
     pending_bytes_ += bytes;
+    if (is_urgent && bytes >= kWorthShippingBytes) member_.pump();
     wake();
     return index;
   }
