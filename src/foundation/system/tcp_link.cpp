@@ -318,6 +318,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t encrypt() {
     std::size_t total = 0;
     error_code status;
+    if (has_shaken_hands_ && !outbox_.empty()) {
+      tls_->reserve(std::min(counts->backlog_bytes.load(), kMaxEncryptedPerWrite));
+    }
     while (has_shaken_hands_ && !status && !outbox_.empty() && total < kMaxEncryptedPerWrite) {
       const std::size_t bytes = tls_->encrypt(unwritten(), status);
       drop_written(bytes);

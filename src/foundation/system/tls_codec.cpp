@@ -58,6 +58,11 @@ std::size_t TlsCodec::decrypt(std::span<char> into, Status& status) {
   return stream().read_some(asio::buffer(into.data(), into.size()), status);
 }
 
+void TlsCodec::reserve(std::size_t bytes) {
+  constexpr std::size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
+  if (bytes > kRecordBytes) wire_.output.reserve(wire_.output.size() + bytes + kRecordBytes);
+}
+
 std::size_t TlsCodec::encrypt(std::span<const asio::const_buffer> buffers, Status& status) {
   return stream().write_some(buffers, status);
 }

@@ -44,6 +44,9 @@ class TlsCodec {
   void shake_hands(Status& status);
   std::size_t decrypt(std::span<char> into, Status& status);
 
+  /// Makes room in output() for about so many bytes, which then need not be copied as it grows.
+  void reserve(std::size_t bytes);
+
   /// Takes some of `buffers`, and returns how many bytes that was.
   std::size_t encrypt(std::span<const boost::asio::const_buffer> buffers, Status& status);
 

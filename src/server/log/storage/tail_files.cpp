@@ -122,6 +122,10 @@ void TailFiles::cut(Position keep, const Entries& held) {
 void TailFiles::append(Position after, const Entries& entries) {
   check();  // A write would hide that a file has been cut short.
   std::string blocks;
+  // Growing it would copy every entry once more.
+  std::size_t bytes = 0;
+  for (const Entry& entry : entries) bytes += weight(*entry);
+  blocks.reserve(bytes);
   std::vector<std::uint64_t> ends;
   for (const Entry& entry : entries) {
     if (open_.back().offsets.back() + blocks.size() >= segment_bytes_) {
