@@ -180,7 +180,7 @@ def record(scratch: Path, release: Path) -> None:
         marks = fill(cluster)
         expected = {"marks": marks, "seen": observe(cluster, marks)}
         cluster.stop()
-        unwanted = shutil.ignore_patterns("*.csv", "*.lock", "publisher-*")
+        unwanted = shutil.ignore_patterns("*.csv", "*.lock", "publisher-*", "born")
         shutil.copytree(cluster.folder, release, ignore=unwanted)
 
         # The folders have no archive, since that would be named by its path.

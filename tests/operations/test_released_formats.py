@@ -289,7 +289,7 @@ def record(folder, release):
             seen = observe(cluster, release)
     if is_aged(release):
         seen = age(folder, release)
-    shutil.copytree(folder, release, ignore=shutil.ignore_patterns("*.csv", "*.lock"))
+    shutil.copytree(folder, release, ignore=shutil.ignore_patterns("*.csv", "*.lock", "born"))
     (release / "expected.json").write_text(json.dumps(seen, indent=0) + "\n")
 
 

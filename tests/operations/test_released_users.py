@@ -143,7 +143,7 @@ def record(folder, release):
         cluster.feed(SECONDS, ann)
         expected = {"secrets": tokens, "seen": observe(cluster, tokens),
                     "audit": json_lines(cluster.run("audit").stdout)}
-    unwanted = shutil.ignore_patterns("*.csv", "*.lock", "*.log", "credentials", "hosts")
+    unwanted = shutil.ignore_patterns("*.csv", "*.lock", "*.log", "credentials", "hosts", "born")
     shutil.copytree(folder, release, ignore=unwanted)
     (release / "expected.json").write_text(json.dumps(expected, indent=0) + "\n")
 

@@ -208,6 +208,30 @@ TEST_F(StaleOwners, ASiteThatNeitherBackupNorFileKnowsIsYetToKeepItsLines) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(split_lines(), IsEmpty()), "east-1");
 }
 
+TEST_F(StaleOwners, APlaceLacksASitesQuotesOnlyIfItsPointIsOldAndTheMainLogHasHeardMore) {
+  const auto point = [&](const std::string& log) {
+    Disk old(sites.world.random());
+    Disk into(sites.world.random());
+    old.restore(sites.back_up(log).begin()->second);
+    const Restored restored = restore_from_folders(
+        into, sites.cluster.at_site(log), std::array{log::NamedDisk{"old", &old}},
+        RestoreUse::kTakeOver, 2, sites.world.true_time());
+    archive::Restorable found{.checkpoint = restored.joined.checkpoint};
+    *found.point.mutable_lineage() = restored.history.lineage;
+    return found;
+  };
+  sites.produce("east");
+  sites.world.run_for(8s);
+  const archive::Restorable early = point("east");
+  sites.world.run_for(8s);
+  archive::Restorable main = point("");
+  sites.world.run_for(8s);
+  EXPECT_EQ(find_site_shortfall(main, "east", early, {}), "");
+  main.point.mutable_state()->set_point_ns(Duration{11min}.count());
+  EXPECT_THAT(find_site_shortfall(main, "east", early, {}), HasSubstr("last 11 minutes"));
+  EXPECT_EQ(find_site_shortfall(main, "east", point("east"), {}), "");
+}
+
 TEST_F(StaleOwners, ARestoreOfALaterBackupFindsTheLineThatASiteHasTakenSince) {
   const SiteWorld::Backup early = sites.back_up("");
   ASSERT_TRUE(takes("nyse", ""));

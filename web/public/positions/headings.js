@@ -89,7 +89,9 @@ export function unitsIn({ titles, rows }) {
     ...remarks
       .flat()
       .filter((remark) => /\p{L}.*\s|000s/u.test(remark))
-      .filter((remark) => REMARK_OF_UNIT.test(remark.replace(PROSE, "")) || HUNDREDTHS.test(remark)),
+      .filter(
+        (remark) => REMARK_OF_UNIT.test(remark.replace(PROSE, "")) || HUNDREDTHS.test(remark),
+      ),
   ];
 }
 

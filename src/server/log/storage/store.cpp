@@ -92,7 +92,10 @@ Store::Store(Env& env, const Config& config, std::function<void()> on_flushed,
   recover_tail(names);
   if (is_blank()) members_.forget_hearsay();
   if (!is_blank()) members_.upgrade(checkpoints_.latest()->losses().empty() ? 0 : end().index);
-  if (!is_blank() && is_copy(env.disk(), members_.lineage().identity())) members_.note_copy();
+  if (!is_blank() && is_copy(env.disk(), members_.lineage().identity())) {
+    spdlog::warn("log: this folder is a copy, and counts as a lost disk; {}", advice_on_copies());
+    members_.note_copy();
+  }
   // The first segment is there before a replica first stands for election.
   const bool has_stood = term_ > std::max(kOrigin.term, wire::first_term_of(wire::era_of(term_)));
   if (tail_.was_damaged() || lacks_end() || (names.empty() && has_stood && is_blank())) {
