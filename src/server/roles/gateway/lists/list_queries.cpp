@@ -9,13 +9,14 @@
 
 #include "base/error.hpp"
 #include "catalog/list_edit.hpp"
+#include "wire/parts.hpp"
 #include "wire/settings.hpp"
 
 namespace comove::list_queries {
 namespace {
 
 constexpr std::int64_t kLastKey = std::numeric_limits<std::int64_t>::max();
-/// The loop waits while this much is parsed.
+/// The loop waits while this much is searched.
 constexpr std::size_t kReadBytes = 256 << 10;
 /// A page ends after this many bytes of packed results, or this many reads.
 constexpr std::size_t kPageBytes = 32 << 10;
@@ -84,10 +85,14 @@ class Reading {
 
   void take(const log::ReadResult& read) {
     if (!read.error.empty()) return fail(read.error);
-    wire::Record record;
+    const auto is_own = [this](std::string_view result) {
+      return wire::part_of(result, wire::ListResult::kViewFieldNumber) == query_.view();
+    };
     wire::ListBatch batch;
     for (const log::Record& stored : read.records) {
-      invariant(record.ParseFromString(stored.payload) && batch.ParseFromString(record.lists()),
+      const std::string_view all = wire::part_of(stored.payload, wire::Record::kListsFieldNumber);
+      invariant(batch.ParseFromString(
+                    wire::filter_parts(all, wire::ListBatch::kResultsFieldNumber, is_own)),
                 "a stored batch parses");
       if (!take(batch)) return end_search();
     }
@@ -104,7 +109,6 @@ class Reading {
   bool take(wire::ListBatch& batch) {
     from_ = std::max(from_, batch.open_from());
     for (wire::ListResult& result : *batch.mutable_results()) {
-      if (result.view() != query_.view()) continue;
       if (result.version() > to_) return false;
       // An edit is gone with the start of its run.
       if (!(looks_ahead_ || base_.expand(result)) || result.version() < from_) continue;
