@@ -105,6 +105,8 @@ using HistoryPtr = std::shared_ptr<const ReturnHistory>;
 class GainSeries {
  public:
   std::span<const double> follow(const HistoryPtr& history, const PositionsPtr& positions);
+  /// Of the last history that it has followed.
+  Version version() const { return history_->version(); }
 
   /// As a first follow() of each. It takes a place at a time for all, which then stays in the
   /// cache.

@@ -16,6 +16,10 @@
 namespace comove::risk {
 namespace {
 
+/// A book's series outlasts so many steps at which it is not checked. A checker that is behind
+/// skips some, and would never catch up if it then had to work through each book's window again.
+constexpr int kUnusedSteps = 64;
+
 /// A state remembers this many, or twice as many as are listed.
 constexpr int kLeastWatchedGroups = 32;
 /// An alert on a loss names so many instruments.
@@ -98,12 +102,13 @@ void RuleChecker::move_to(const wire::Result& result, std::span<const events::Ev
   members_.assign(result.groups_size(), {});
   held_groups_.clear();
   listings_.clear();
-  former_books_ = std::exchange(books_, {});
+  const Version oldest = version_ - kUnusedSteps * std::chrono::seconds{result.step_s()};
+  absl::erase_if(books_, [&](const auto& each) { return each.second.version() < oldest; });
 }
 
 bool RuleChecker::needs_start(const wire::Rule& rule) const {
   return rule.when() == wire::Rule::SENSITIVITY && !rule.book().empty() &&
-         !former_books_.contains(rule.book()) && !books_.contains(rule.book());
+         !books_.contains(rule.book());
 }
 
 void RuleChecker::start(const std::map<std::string, PositionsPtr>& books) {
@@ -184,7 +189,6 @@ std::vector<double> RuleChecker::values(const wire::Rule& rule, const PositionsP
     const std::vector<Stake> stakes = groups_.stakes(*book);
     fill([&](std::size_t rank) { return stakes[rank].share_of(stakes.back()); });
   } else if (rule.when() == wire::Rule::SENSITIVITY) {
-    books_.insert(former_books_.extract(rule.book()));
     const std::span<const double> gains = books_[rule.book()].follow(history_, book);
     fill([&](std::size_t rank) { return groups_.gain_per_sd(rank, gains); });
   } else {

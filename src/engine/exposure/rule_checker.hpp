@@ -124,9 +124,8 @@ class RuleChecker {
   std::vector<std::string> names_;
   /// By the id of a book that many rules may name: whether each group holds one of its names.
   absl::flat_hash_map<std::string, std::vector<bool>> held_groups_;
-  /// By id, the books that this result has needed, and those that only the last one has.
-  std::map<std::string, GainSeries> books_;
-  std::map<std::string, GainSeries> former_books_;
+  /// By id, the books that recent results have needed.
+  absl::node_hash_map<std::string, GainSeries> books_;
   /// By the id of their book.
   absl::node_hash_map<std::string, RecentGains> gains_;
   GroupFinder find_group_;

@@ -110,6 +110,25 @@ TEST(Attachments, HoldNothingBackOnceTheirEntriesAreGone) {
   EXPECT_LT(shop.wait_an_hour(), 40min);
 }
 
+TEST(FormerBooks, ThatARuleHasYetToComeToAreNotReadFromTheLog) {
+  for (const bool is_held : {true, false}) {
+    Shop shop;
+    shop.rig.produce("b", {.line = "b", .clock_stamped = true});
+    shop.put_book(5);
+    ASSERT_EQ(shop.positions(), 5);
+    risk::Books& books = shop.service->books();
+    const risk::HeadPtr first = books.head_of("alpha");
+    risk::RevisionPtr held = is_held ? books.at(first).revision : nullptr;
+    shop.rig.world.run_for(2min);
+    const Version then = shop.service->catalog().sealed();
+    shop.make(risk::draft_revision("alpha", {}, first.get(), nullptr, {{"NEW", 1}}, {}).change);
+    shop.rig.world.run_for(1min);
+    const risk::Books::Found found = books.at(books.head_of("alpha"), then);
+    EXPECT_EQ(found.is_coming, !is_held);
+    EXPECT_EQ(found.revision, held);
+  }
+}
+
 TEST(AlertPages, TheOldestGoButForThoseThatADestinationHasYetToTake) {
   Shop shop;
   wire::Alerting alerting;

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "trading.hpp"
 #include "view/digest.hpp"
+#include "view/tape.hpp"
 
 namespace comove::risk {
 namespace {
@@ -49,6 +51,32 @@ TEST_F(ABreakUp, PassesIfNoneIs) {
 
 TEST_F(ABreakUp, IsNotCheckedIfItsMembersCannotBeRead) {
   EXPECT_EQ(check("JPM", nullptr).not_checked_because, reasons::kSkipped);
+}
+
+TEST(ABooksSeries, OutlastsVersionsThatAreSkipped) {
+  const Trading trading(1, 200);
+  Tape tape;
+  LastMoves moves;
+  RuleChecker checker;
+  wire::Result result;
+  result.set_step_s(1);
+  const auto move_to = [&](const Trading::Moment& moment) {
+    tape.absorb(moment.step);
+    moves.take(moment.step);
+    result.set_version(moment.step.version());
+    checker.move_to(result, {}, std::make_shared<ReturnHistory>(tape, nullptr, moves));
+  };
+  wire::Rule rule;
+  rule.set_when(wire::Rule::SENSITIVITY);
+  rule.set_book("a");
+  const Trading::Moment& first = trading.moments.front();
+  move_to(first);
+  ASSERT_TRUE(checker.needs_start(rule));
+  checker.start({{"a", first.positions}});
+  for (const Trading::Moment& moment : std::span(trading.moments).subspan(1)) {
+    move_to(moment);
+    EXPECT_EQ(checker.needs_start(rule), moment.version() > first.version() + 64s);
+  }
 }
 
 }  // namespace

@@ -178,6 +178,8 @@ class Books {
   const BasePtr* base(const HeadPtr& head);
   Found build(Book& book, const HeadPtr& head, Trades trades);
   void keep(Book& book, RevisionPtr revision);
+  bool lies_ahead_of_a_rule(const std::string& key, std::uint64_t replaced_in,
+                            const Former& former) const;
   void tidy_up();
 
   Env& env_;

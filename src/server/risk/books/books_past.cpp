@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReadKeepTime = 20s;
 constexpr Duration kNewestKeepTime = 5min;
 constexpr Duration kBuiltKeepTime = 2s;
+/// Longer than a rule can be behind, with steps of a second.
+constexpr Duration kAheadKeepTime = 90s;
 constexpr std::size_t kMostBuilt = 4;
 
 constexpr auto kIsHeld = [](const auto& kept) { return kept.value.use_count() > 1; };
@@ -332,6 +334,16 @@ void Books::forget_positions() {
   formers_.clear();
 }
 
+/// Such a rule is behind, and would fall further behind if it had to wait for the log.
+bool Books::lies_ahead_of_a_rule(const std::string& key, std::uint64_t replaced_in,
+                                 const Former& former) const {
+  const Book* book = book_named(std::string_view(key).substr(kBookPrefix.size()));
+  if (book == nullptr || !former.head) return false;
+  const auto held = std::ranges::find_if(book->built, kIsHeld);
+  const std::uint64_t last = former.trades.empty() ? replaced_in : former.trades.back().revision;
+  return held != book->built.end() && held->value->head->revision < last;
+}
+
 void Books::tidy_up() {
   const Instant now = env_.now();
   std::erase_if(loaded_, [&](const std::string& id) {
@@ -350,7 +362,11 @@ void Books::tidy_up() {
     return now - each.second.used_at > kReadKeepTime;
   };
   absl::erase_if(bases_, is_unused);
-  absl::erase_if(formers_, is_unused);
+  absl::erase_if(formers_, [&](const auto& each) {
+    const auto& [key, replaced_in, sealed] = each.first;
+    return is_unused(each) && (now - each.second.used_at > kAheadKeepTime ||
+                               !lies_ahead_of_a_rule(key, replaced_in, each.second.value));
+  });
   absl::erase_if(expected_, is_unused);
 }
 
