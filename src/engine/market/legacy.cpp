@@ -24,8 +24,7 @@ wire::Step PriceTable::seal_format_1(Version version) {
   wire::Step step = begin_step(version);
   sealed_ = version;
   const std::size_t known = listings_.all().size();
-  const std::vector<Move> moves =
-      listings_.update(open_.take(version), version, settings_, splits_, symbols_).moves;
+  const std::vector<Move> moves = take_ticks(version).moves;
   const std::vector<SymbolId> slots = holders();
   for (const SymbolId symbol : std::span{slots}.subspan(known)) {
     step.add_new_symbols(symbols_.name(symbol));

@@ -13,6 +13,16 @@ namespace {
 /// Release 0.2.0 stored no return beyond 10%, and its logs replay as they were sealed.
 constexpr std::int32_t kEarlierClamp = 1'000'000;
 
+/// The test of Listings::count_quoted().
+auto is_quoted_at(Version version, const wire::Settings& settings) {
+  // The default window, which is a file's.
+  constexpr std::uint32_t kMostSteps = 300;
+  const std::uint32_t steps = std::max(std::min(settings.window(), kMostSteps), settings.max_gap());
+  return [after = version - steps * wire::step_of(settings)](const Listings::Listing& listing) {
+    return listing.seen > after && listing.tick.price != 0;
+  };
+}
+
 }  // namespace
 
 std::int64_t recent_from_ns(Version version, const wire::Settings& settings) {
@@ -39,52 +49,84 @@ void Listings::save(wire::BookState& state) const {
   }
 }
 
-Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
-                                   const wire::Settings& settings, const Splits& splits,
-                                   const SymbolTable& symbols) {
-  const std::int64_t recent_ns = recent_from_ns(aged_to(version, settings), settings);
-  const std::int32_t bound =
-      settings.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
-  // A symbol may have several ticks, so moves come last. These are the prices that they start from.
-  std::vector<Tick> starts;
-  starts.reserve(ticks.size());
-  std::vector<Tick> unlisted;
-  std::vector<Resumption> resumed;
+Listings::Update::Update(Listings& listings, Version version, const wire::Settings& settings,
+                         const Splits& splits, const SymbolTable& symbols)
+    : listings_(listings),
+      version_(version),
+      settings_(settings),
+      splits_(splits),
+      symbols_(symbols),
+      recent_ns_(recent_from_ns(listings.aged_to(version, settings), settings)),
+      split_ns_(splits.newest_before(version)) {
+  changes_.moves.reserve(listings.all().size());
+}
+
+void Listings::Update::take(std::span<const Tick> ticks, bool are_last) {
+  const std::size_t earlier = starts_.size();
+  starts_.resize(earlier + ticks.size());
+  Tick* start = starts_.data() + earlier;
+  const Version version = version_;
+  const std::int64_t recent_ns = recent_ns_;
   for (const Tick& tick : ticks) {
-    if (!has(tick.symbol)) [[unlikely]] {
-      unlisted.push_back(tick);
+    if (!listings_.has(tick.symbol)) [[unlikely]] {
+      unlisted_.push_back(tick);
       continue;
     }
-    Listing& listing = listings_[position(tick.symbol)];
+    Listing& listing = listings_.listings_[listings_.position(tick.symbol)];
     if (listing.seen != version && listing.tick.time_ns >= recent_ns) {
-      starts.push_back({tick.symbol, tick.turn, listing.tick.time_ns, listing.tick.price});
+      *start++ = {tick.symbol, tick.turn, listing.tick.time_ns, listing.tick.price};
     } else if (listing.seen != version) {
-      resumed.push_back({tick.symbol, tick.turn, listing.tick});
+      changes_.resumed.push_back({tick.symbol, tick.turn, listing.tick});
     }
     listing.take(tick, version);
   }
-  std::ranges::sort(unlisted, {}, &Tick::turn);
-  for (const Tick& tick : unlisted) {
-    if (!has(tick.symbol)) resumed.push_back({tick.symbol, tick.turn});
-    list(tick.symbol).take(tick, version);
-  }
-  std::ranges::stable_sort(resumed, {}, &Resumption::turn);
+  starts_.resize(start - starts_.data());
+  if (!are_last) return;
+  make_moves(std::span(starts_).subspan(earlier));
+  starts_.resize(earlier);
+}
 
-  std::vector<Move> moves(starts.size());
-  std::size_t moved = 0;
-  const std::int64_t split_ns = splits.newest_before(version);
+void Listings::Update::make_moves(std::span<const Tick> starts) {
+  const std::int32_t bound =
+      settings_.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
+  std::vector<Move>& moves = changes_.moves;
+  const std::size_t earlier = moves.size();
+  moves.resize(earlier + starts.size());
+  Move* move = moves.data() + earlier;
   for (const Tick& start : starts) {
-    const Tick& end = listings_[position(start.symbol)].tick;
-    const std::int64_t from = start.time_ns >= split_ns
+    const Tick& end = listings_.all()[listings_.position(start.symbol)].tick;
+    const std::int64_t from = start.time_ns >= split_ns_
                                   ? start.price
-                                  : splits.restate(symbols.name(start.symbol), start, end);
+                                  : splits_.restate(symbols_.name(start.symbol), start, end);
     const std::int32_t value = std::clamp(step_return(from, end.price), -bound, bound);
     // Whether a price has moved cannot be predicted, so this does without a branch.
-    moves[moved] = {end.symbol, value, start.turn};
-    moved += value != 0 ? 1 : 0;
+    *move = {end.symbol, value, start.turn};
+    move += value != 0 ? 1 : 0;
   }
-  moves.resize(moved);
-  return {std::move(moves), std::move(resumed)};
+  moves.resize(move - moves.data());
+}
+
+Listings::Changes Listings::Update::finish() && {
+  make_moves(starts_);
+  std::ranges::sort(unlisted_, {}, &Tick::turn);
+  for (const Tick& tick : unlisted_) {
+    if (!listings_.has(tick.symbol)) changes_.resumed.push_back({tick.symbol, tick.turn});
+    listings_.list(tick.symbol).take(tick, version_);
+  }
+  std::ranges::stable_sort(changes_.resumed, {}, &Resumption::turn);
+  listings_.find_stale(version_, settings_);
+  return std::move(changes_);
+}
+
+void Listings::find_stale(Version version, const wire::Settings& settings) {
+  const std::int64_t recent_ns = recent_from_ns(version, settings);
+  const Version unseen_since = version - settings.max_gap() * wire::step_of(settings);
+  stale_.clear();
+  for (std::uint32_t position = 0; const auto& [tick, seen] : listings_) {
+    if (tick.time_ns < recent_ns || seen <= unseen_since || tick.price == 0)
+      stale_.push_back(position);
+    ++position;
+  }
 }
 
 Version Listings::aged_to(Version version, const wire::Settings& settings) const {
@@ -95,21 +137,14 @@ Version Listings::aged_to(Version version, const wire::Settings& settings) const
   return std::min(version, last_open + wire::step_of(settings));
 }
 
-std::uint32_t Listings::count_quoted(Version version, const wire::Settings& settings) const {
-  // The default window, which is a file's.
-  constexpr std::uint32_t kMostSteps = 300;
-  const std::uint32_t steps = std::max(std::min(settings.window(), kMostSteps), settings.max_gap());
-  const Version after = version - steps * wire::step_of(settings);
-  return std::ranges::count_if(
-      listings_, [after](const Listing& it) { return it.seen > after && it.tick.price != 0; });
-}
-
 void Listings::mark_all_seen(Version version) {
   for (Listing& listing : listings_) listing.seen = version;
 }
 
 std::vector<Tick> Listings::delist(Version version, const wire::Settings& settings,
                                    const Universe& universe, const SymbolTable& symbols) {
+  const auto is_quoted = is_quoted_at(version, settings);
+  quoted_ = listings_.size() - stale_.size();
   // One with a price is kept for longer than returns need, so that a thinly quoted instrument does
   // not come and go between its quotes.
   const std::chrono::seconds step = wire::step_of(settings);
@@ -117,15 +152,20 @@ std::vector<Tick> Listings::delist(Version version, const wire::Settings& settin
   const Version priceless_due = version - settings.max_gap() * step;
   const Version priced_due = std::min(priceless_due, version - wire::reach(settings) * step);
   std::vector<Tick> gone;
-  for (const auto& [tick, seen] : listings_) {
+  for (const Listing& listing : stale()) {
+    const auto& [tick, seen] = listing;
     if (seen <= (tick.price == 0 ? priceless_due : priced_due) &&
         universe.activity().moves(tick.symbol) == 0) {
       gone.push_back(tick);
+    } else if (is_quoted(listing)) {
+      ++quoted_;
     }
   }
+  stale_.clear();
   remove(gone);
   const std::vector<Tick> early = surplus(universe, symbols);
   remove(early);
+  if (!early.empty()) quoted_ = std::ranges::count_if(listings_, is_quoted);
   gone.insert(gone.end(), early.begin(), early.end());
   return gone;
 }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <limits>
+#include <ranges>
 #include <span>
 #include <string>
 #include <vector>
@@ -56,9 +57,38 @@ class Listings {
     std::vector<Resumption> resumed;
   };
 
-  /// Takes the ticks that count for `version`.
-  Changes update(std::span<const Tick> ticks, Version version, const wire::Settings& settings,
-                 const Splits& splits, const SymbolTable& symbols);
+  /// Takes the ticks that count for `version`, as OpenWindows::take() gives them.
+  class Update {
+   public:
+    Update(Listings& listings, Version version, const wire::Settings& settings,
+           const Splits& splits, const SymbolTable& symbols);
+
+    void take(std::span<const Tick> ticks, bool are_last);
+    Changes finish() &&;
+
+   private:
+    void make_moves(std::span<const Tick> starts);
+
+    Listings& listings_;
+    Version version_;
+    const wire::Settings& settings_;
+    const Splits& splits_;
+    const SymbolTable& symbols_;
+    std::int64_t recent_ns_;
+    std::int64_t split_ns_;
+    /// The prices from which moves start, until their symbols have had their last ticks.
+    std::vector<Tick> starts_;
+    std::vector<Tick> unlisted_;
+    Changes changes_;
+  };
+
+  /// From an Update until delist(): those that had no usable quote for the last `max_gap` versions,
+  /// in the order of all(). Only they can be quiet, or due to go.
+  auto stale() const {
+    return stale_ | std::views::transform([this](std::uint32_t position) -> const Listing& {
+             return listings_[position];
+           });
+  }
 
   /// Takes it that every instrument had a quote for `version`.
   void mark_all_seen(Version version);
@@ -68,8 +98,8 @@ class Listings {
                            const Universe& universe, const SymbolTable& symbols);
 
   /// How many have a price, and a quote within the cluster's window. No reach forgets those, so
-  /// this does not depend on the views or on `list_reach`.
-  std::uint32_t count_quoted(Version version, const wire::Settings& settings) const;
+  /// this does not depend on the views or on `list_reach`. It is as of the last delist().
+  std::uint32_t count_quoted() const { return quoted_; }
 
   /// In the order in which they were listed.
   std::span<const Listing> all() const { return listings_; }
@@ -84,12 +114,15 @@ class Listings {
   /// The version by which a price's age is judged at `version`. It is earlier only at a step of a
   /// day, by the days since any instrument had a quote: a holiday is no gap.
   Version aged_to(Version version, const wire::Settings& settings) const;
+  void find_stale(Version version, const wire::Settings& settings);
   Listing& list(SymbolId symbol);
   void remove(std::span<const Tick> ticks);
   std::vector<Tick> surplus(const Universe& universe, const SymbolTable& symbols) const;
 
   std::vector<Listing> listings_;
   std::vector<std::uint32_t> position_of_;  ///< By symbol.
+  std::vector<std::uint32_t> stale_;        ///< Positions.
+  std::uint32_t quoted_ = 0;
 };
 
 }  // namespace comove

@@ -1,6 +1,7 @@
 #include "market/open_windows.hpp"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/error.hpp"
@@ -12,6 +13,7 @@ namespace {
 
 /// A quote's place is seldom in the cache, so it is fetched this many quotes early.
 constexpr std::size_t kLookAhead = 64;
+constexpr std::size_t kTicksAtOnce = 256;
 
 /// Leaves each symbol one tick, in the turn of its first. How many it had depends on when the book
 /// was last loaded, and replicas must save the same. `rows` is all 0 before and after.
@@ -125,14 +127,16 @@ void OpenWindows::claim(Version version, Window& window, SymbolId symbol) {
 
 // Quotes that go back and forth between windows leave several ticks of a symbol in each.
 void OpenWindows::compact(Version version, Window& window) {
-  std::vector<Tick> ticks = drain(version, window);
+  std::vector<Tick> ticks;
+  drain(version, window, [&](std::span<Tick> some, bool /*are_last*/) {
+    ticks.insert(ticks.end(), some.begin(), some.end());
+  });
   std::ranges::sort(ticks, {}, &Tick::turn);
   for (const Tick& tick : ticks) put(version, window, tick.symbol, tick.time_ns, tick.price);
 }
 
-std::vector<Tick> OpenWindows::take(Version version) {
-  const auto window = windows_.extract(version);
-  return window ? drain(version, window.mapped()) : std::vector<Tick>{};
+void OpenWindows::take(Version version, const Taker& taker) {
+  if (const auto window = windows_.extract(version)) drain(version, window.mapped(), taker);
 }
 
 std::vector<Tick> OpenWindows::peek(Version version) const {
@@ -160,20 +164,27 @@ std::vector<Tick> OpenWindows::newest(std::int64_t until_ns) const {
 }
 
 /// Empties the window. The ticks that were still in their places come last, being the newest.
-std::vector<Tick> OpenWindows::drain(Version version, Window& window) {
-  auto [ticks, size] = std::exchange(window, {});
+void OpenWindows::drain(Version version, Window& window, const Taker& taker) {
+  auto [displaced, size] = std::exchange(window, {});
   size_ -= size;
-  for (const Tick& tick : ticks) --places_[index(tick.symbol)].ticks;
-  std::size_t found = ticks.size();
-  ticks.resize(size);
-  for (std::uint32_t i = 0; found < size; ++i) {
-    Place& place = places_[i];
-    if (place.version != version) continue;
-    ticks[found++] = place.tick(SymbolId{i});
-    place.version = kEmpty;
-    --place.ticks;
+  for (const Tick& tick : displaced) --places_[index(tick.symbol)].ticks;
+  taker(displaced, false);
+  std::array<Tick, kTicksAtOnce> ticks;
+  std::size_t left = size - displaced.size();
+  for (std::uint32_t next = 0; left > 0;) {
+    const std::size_t wanted = std::min(left, ticks.size());
+    // Which instruments have been quoted cannot be predicted, so this does without a branch.
+    for (std::size_t found = 0; found < wanted; ++next) {
+      Place& place = places_[next];
+      const std::uint32_t counts = place.version == version ? 1 : 0;
+      ticks[found] = place.tick(SymbolId{next});
+      found += counts;
+      place.ticks -= counts;
+      place.version = counts != 0 ? kEmpty : place.version;
+    }
+    taker(std::span(ticks).first(wanted), true);
+    left -= wanted;
   }
-  return std::move(ticks);
 }
 
 std::optional<Version> OpenWindows::first() const {

@@ -58,9 +58,13 @@ class OpenWindows {
   void add(std::span<const Quote> quotes, std::size_t symbols, const wire::Settings& settings,
            const SpreadLimits& spreads, Version sealed);
 
-  /// Removes a version's ticks. A symbol may have several, of which the later wins a tie. Apart
-  /// from that, only their turns tell in which order they came.
-  std::vector<Tick> take(Version version);
+  /// Is given some ticks, and told whether each is the last of its symbol. Those come last.
+  using Taker = std::function<void(std::span<Tick> ticks, bool are_last)>;
+
+  /// Removes a version's ticks, a few at a time so that they stay in the cache. A symbol may have
+  /// several, of which the later wins a tie. Apart from that, only their turns tell in which order
+  /// they came.
+  void take(Version version, const Taker& taker);
 
   /// The same ticks in the same order, which stay.
   std::vector<Tick> peek(Version version) const;
@@ -100,7 +104,7 @@ class OpenWindows {
   void put(Version version, Window& window, SymbolId symbol, std::int64_t time_ns,
            std::int64_t price);
   void claim(Version version, Window& window, SymbolId symbol);
-  std::vector<Tick> drain(Version version, Window& window);
+  void drain(Version version, Window& window, const Taker& taker);
   void compact(Version version, Window& window);
 
   std::vector<Place> places_;  ///< By symbol.

@@ -143,7 +143,7 @@ bool PriceTable::write_quiet(wire::Step& step, const auto& slot_of) const {
   step.mutable_quiet()->resize((step.returns_size() + 7) / 8);
   const std::int64_t recent_ns = recent_from_ns(sealed_, settings_);
   std::size_t quiet = 0;
-  for (const auto& [tick, seen] : listings_.all()) {
+  for (const auto& [tick, seen] : listings_.stale()) {
     if (tick.time_ns >= recent_ns) continue;
     ++quiet;
     if (const std::uint32_t slot = slot_of(tick.symbol); slot != Universe::kNoSlot) {
@@ -163,7 +163,7 @@ void PriceTable::write_quiet_turns(wire::Step& step,
     if (bytes > kMaxQuietTurnBytes || universe_.has_slot(symbol)) return;
     bytes += (*names.Add() = symbols_.name(symbol)).size() + 2;
   };
-  for (const auto& [tick, seen] : listings_.all()) {
+  for (const auto& [tick, seen] : listings_.stale()) {
     if (was_recent_ns <= tick.time_ns && tick.time_ns < recent_ns) {
       note(tick.symbol, *turns.mutable_fell());
     }
@@ -194,8 +194,7 @@ wire::Step PriceTable::seal(Version version, std::uint32_t slot_limit, wire::Tra
   spreads_.forget_until(version);
 
   const std::vector<SymbolId> before = holders();
-  const auto [moves, resumed] =
-      listings_.update(take_ticks(version), version, settings_, splits_, symbols_);
+  const auto [moves, resumed] = take_ticks(version);
   if (!is_format_2) {
     write_gaps(step, resumed);
     step.set_after_hours(hours_.is_after_hours(version, moves, symbols_.names()));
@@ -230,18 +229,21 @@ wire::Step PriceTable::seal(Version version, std::uint32_t slot_limit, wire::Tra
 }
 
 /// A quote that is older than a forgotten instrument's price lists it again at that price.
-std::vector<Tick> PriceTable::take_ticks(Version version) {
-  std::vector<Tick> ticks = open_.take(version);
-  for (Tick& tick : ticks) {
-    // No forgotten price is as new as a quote that is in time.
-    if (tick.price == 0 || tick.time_ns >= past_prices_.newest_ns()) [[likely]]
-      continue;
-    const PastPrices::Past past = past_prices_.find(symbols_.name(tick.symbol));
-    if (past.time_ns <= tick.time_ns) continue;
-    tick.price = past.price;
-    tick.time_ns = past.time_ns;
-  }
-  return ticks;
+Listings::Changes PriceTable::take_ticks(Version version) {
+  Listings::Update update(listings_, version, settings_, splits_, symbols_);
+  open_.take(version, [&](std::span<Tick> ticks, bool are_last) {
+    for (Tick& tick : ticks) {
+      // No forgotten price is as new as a quote that is in time.
+      if (tick.time_ns >= past_prices_.newest_ns() || tick.price == 0) [[likely]]
+        continue;
+      const PastPrices::Past past = past_prices_.find(symbols_.name(tick.symbol));
+      if (past.time_ns <= tick.time_ns) continue;
+      tick.price = past.price;
+      tick.time_ns = past.time_ns;
+    }
+    update.take(ticks, are_last);
+  });
+  return std::move(update).finish();
 }
 
 void PriceTable::write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed) {

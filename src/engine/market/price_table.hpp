@@ -137,7 +137,7 @@ class PriceTable {
                   std::uint32_t format);
   /// Of the symbol's last sealed price, listed or forgotten.
   std::int64_t price_time_ns(std::string_view symbol) const;
-  std::vector<Tick> take_ticks(Version version);
+  Listings::Changes take_ticks(Version version);
   void write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed);
   void write_quiet_turns(wire::Step& step, std::span<const Listings::Resumption> resumed) const;
   wire::Step begin_step(Version version) const;

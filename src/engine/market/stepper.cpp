@@ -43,7 +43,7 @@ std::optional<wire::Step> SourceStepper::next() {
     const bool at_end = reached_ == UnixNanos::max();
     if (version && (at_end || *version <= std::chrono::floor<std::chrono::seconds>(reached_))) {
       wire::Step step = book_.seal(*version);
-      clock_.stamp(step, book_.listings().count_quoted(*version, step.settings()));
+      clock_.stamp(step, book_.listings().count_quoted());
       clock_.add(step);
       return step;
     }

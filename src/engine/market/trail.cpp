@@ -1,5 +1,7 @@
 #include "market/trail.hpp"
 
+#include <algorithm>
+
 #include "universe/universe.hpp"
 
 namespace comove {
@@ -9,10 +11,21 @@ wire::Trail make_trail(std::uint32_t turn, std::span<const SymbolId> before,
                        std::span<const std::string> names) {
   const auto add = [&](wire::NamedPlaces& part, std::uint32_t place, SymbolId symbol) {
     part.add_places(place);
-    part.add_symbols(symbol == kVacant ? std::string() : names[index(symbol)]);
+    std::string& name = *part.add_symbols();
+    if (symbol != kVacant) name = names[index(symbol)];
   };
+  // The names lie far apart, so all are asked for before any is used.
+  for (std::uint32_t place = turn; place < std::max(names.size(), before.size());
+       place += kTrailSeals) {
+    if (place < names.size()) __builtin_prefetch(&names[place], 0, 2);
+    if (place < before.size() && before[place] != kVacant) {
+      __builtin_prefetch(&names[index(before[place])], 0, 2);
+    }
+  }
   wire::Trail trail;
-  for (std::uint32_t slot = 0; slot < before.size(); ++slot) {
+  const bool is_same = std::ranges::equal(before, after);
+  for (std::uint32_t slot = is_same ? turn : 0; slot < before.size();
+       slot += is_same ? kTrailSeals : 1) {
     if (slot % kTrailSeals == turn || slot >= after.size() || before[slot] != after[slot]) {
       add(*trail.mutable_slots(), slot, before[slot]);
     }

@@ -175,7 +175,7 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   sealed_ = version;
   step.set_in_turn(in_turn);
   if (format_ >= wire::kFormat8) {
-    clock_.stamp(step, book().listings().count_quoted(version, step.settings()));
+    clock_.stamp(step, book().listings().count_quoted());
   } else if (format_ >= 7) {
     clock_.stamp(step);
   }
