@@ -11,6 +11,7 @@
 #include "generator/generator.hpp"
 #include "market/price_table.hpp"
 #include "market/quote_codec.hpp"
+#include "wire/long_columns.hpp"
 #include "wire/settings.hpp"
 
 namespace comove {
@@ -127,7 +128,7 @@ void measure_seals(generator::Profile profile) {
       const Duration start = processor_time();
       wire::Record record;
       *record.mutable_seal() = book.seal(*book.first_open(), 0, record.mutable_trail());
-      bytes = std::max(bytes, record.SerializeAsString().size());
+      bytes = std::max(bytes, wire::serialize(record).size());
       (is_cold           ? cold
        : seals > kWarmUp ? warm
                          : first)

@@ -4,6 +4,7 @@
 #include <google/protobuf/wire_format_lite.h>
 
 #include <cstdint>
+#include <memory>
 #include <utility>
 
 #include "wire/folded.hpp"
@@ -145,11 +146,62 @@ bool merge(std::string_view bytes, Whole& message) {
   return merge_by_library(bytes.substr(merged), message);
 }
 
+/// Has `append` add a field to a message that lacks it, at the place where the library puts it.
+std::string with_field(const google::protobuf::MessageLite& message, int field,
+                       const auto& append) {
+  const std::string others = message.SerializeAsString();
+  CodedInputStream input = stream_of(others);
+  std::size_t place = 0;
+  for (std::uint32_t tag = 0; (tag = input.ReadTag()) != 0 &&
+                              Format::GetTagFieldNumber(tag) < field &&
+                              Format::SkipField(&input, tag);) {
+    place = input.CurrentPosition();
+  }
+  std::string bytes = others.substr(0, place);
+  append(bytes);
+  return std::move(bytes.append(others, place));
+}
+
+std::string serialize(Step& step) {
+  google::protobuf::RepeatedField<std::int32_t> returns;
+  returns.Swap(step.mutable_returns());
+  std::string bytes = with_field(step, Step::kReturnsFieldNumber, [&](std::string& head) {
+    append_varints(Step::kReturnsFieldNumber, returns, head);
+  });
+  returns.Swap(step.mutable_returns());
+  return bytes;
+}
+
+/// The frame of a message that has only that part, which has only that field.
+Frame frame_of(int part, int field, std::string_view bytes) {
+  std::string inner;
+  append_field(field, bytes, inner);
+  auto frame = std::make_shared<std::string>(kFrameHeaderBytes, '\0');
+  append_field(part, inner, *frame);
+  google::protobuf::io::CodedOutputStream::WriteLittleEndian32ToArray(
+      frame->size() - kFrameHeaderBytes, reinterpret_cast<std::uint8_t*>(frame->data()));
+  return frame;
+}
+
 }  // namespace
 
 bool parse(std::string_view bytes, Message& message) { return merge(bytes, message); }
 
 bool parse(std::string_view bytes, Record& record) { return merge(bytes, record); }
+
+std::string serialize(Record& record) {
+  if (!record.has_seal()) return record.SerializeAsString();
+  std::unique_ptr<Step> seal(record.release_seal());
+  std::string bytes = with_field(record, Record::kSealFieldNumber, [&](std::string& head) {
+    append_field(Record::kSealFieldNumber, serialize(*seal), head);
+  });
+  record.set_allocated_seal(seal.release());
+  return bytes;
+}
+
+Frame encode_step(int field, Step& step) {
+  return frame_of(Message::kArchiveFieldNumber, field, serialize(step));
+}
 
 Frame encode_batch(Batch batch) {
   QuoteColumns& columns = *batch.mutable_quotes();
@@ -166,13 +218,7 @@ Frame encode_batch(Batch batch) {
   batch.clear_quotes();
   std::string bytes = batch.SerializeAsString();
   append_field(Batch::kQuotesFieldNumber, quotes, bytes);
-  std::string feed;
-  append_field(FeedMessage::kBatchFieldNumber, bytes, feed);
-  auto frame = std::make_shared<std::string>(kFrameHeaderBytes, '\0');
-  append_field(Message::kFeedFieldNumber, feed, *frame);
-  google::protobuf::io::CodedOutputStream::WriteLittleEndian32ToArray(
-      frame->size() - kFrameHeaderBytes, reinterpret_cast<std::uint8_t*>(frame->data()));
-  return frame;
+  return frame_of(Message::kFeedFieldNumber, FeedMessage::kBatchFieldNumber, bytes);
 }
 
 }  // namespace comove::wire

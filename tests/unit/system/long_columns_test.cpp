@@ -21,6 +21,25 @@ Step draw_step(Random& random) {
   return step;
 }
 
+TEST(Steps, AreWrittenInTheLibrarysBytes) {
+  Random random(3);
+  for (int round = 0; round < 300; ++round) {
+    Record record;
+    Step& step = *record.mutable_seal() = draw_step(random);
+    if (random.chance(0.1)) step.Clear();
+    if (random.chance(0.5)) step.mutable_settings()->set_window(300);
+    if (random.chance(0.5)) step.set_factors_from(7);
+    if (random.chance(0.5)) record.set_format(8);
+    if (random.chance(0.5)) record.mutable_trail()->mutable_slots()->add_symbols("A");
+    Message message;
+    *message.mutable_archive()->mutable_ahead() = step;
+    const std::string expected = record.SerializeAsString();
+    ASSERT_EQ(*encode_step(ArchiveMessage::kAheadFieldNumber, step), *encode(message));
+    ASSERT_EQ(serialize(record), expected);
+    ASSERT_EQ(record.SerializeAsString(), expected);
+  }
+}
+
 Message draw_message(Random& random) {
   Message message;
   if (random.chance(0.3)) {

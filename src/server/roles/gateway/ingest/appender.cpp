@@ -5,6 +5,7 @@
 
 #include "base/error.hpp"
 #include "market/prices.hpp"
+#include "wire/long_columns.hpp"
 
 namespace comove {
 
@@ -37,14 +38,15 @@ struct Appender::Job {
       mark = {.key = std::max(mark ? mark->key : 0, version - 1)};
     }
     if (complete) complete(record);
-    payload = record.SerializeAsString();
+    payload = wire::serialize(record);
   }
 };
 
 void Appender::append(wire::Record record, std::optional<log::Mark> mark) {
-  const std::size_t bytes = record.ByteSizeLong();
-  const auto job = enqueue({.record = std::move(record), .mark = std::move(mark), .bytes = bytes});
+  const auto job = enqueue({.record = std::move(record), .mark = std::move(mark)});
   job->encode();
+  job->bytes = job->payload.size();
+  waiting_bytes_ += job->bytes;
   finish(*job);
 }
 

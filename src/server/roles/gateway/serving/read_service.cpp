@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "roles/gateway/attachments/answers.hpp"
 #include "roles/gateway/serving/step_share.hpp"
+#include "wire/long_columns.hpp"
 #include "wire/result.hpp"
 #include "wire/rules.hpp"
 #include "wire/settings.hpp"
@@ -159,12 +160,7 @@ void ReadService::publish(wire::Step& step, Instant now) {
       reader.link->send(message);
       continue;
     }
-    if (!frame) {
-      wire::Step& sent = *message.mutable_archive()->mutable_step();
-      sent.Swap(&step);
-      frame = wire::encode(message);
-      sent.Swap(&step);
-    }
+    if (!frame) frame = wire::encode_step(wire::ArchiveMessage::kStepFieldNumber, step);
     if (share && !share->has(reader.name, reader.follow->ahead())) {
       reader.spare = frame;
     } else {
@@ -183,12 +179,10 @@ void ReadService::send_spares() {
 
 void ReadService::publish_ahead(wire::Step step, Instant now) {
   const std::pair seal(step.version(), step.sealed_at_ns());
-  wire::Message message;
-  *message.mutable_archive()->mutable_ahead() = std::move(step);
   wire::Frame frame;
   for (Reader& reader : readers_) {
     if (!is_listening(reader, now) || !reader.may_propose || !reader.follow->ahead()) continue;
-    if (!frame) frame = wire::encode(message);
+    if (!frame) frame = wire::encode_step(wire::ArchiveMessage::kAheadFieldNumber, step);
     reader.ahead = seal;
     reader.link->send(frame);
   }
