@@ -51,6 +51,9 @@ class Appender {
   void append_later(wire::Record record, log::Mark mark, std::size_t bytes,
                     std::function<void(wire::Record&)> complete);
 
+  /// A record is coming that should not wait for the batches before it.
+  void hurry() { lanes_.flush(); }
+
   /// Bytes given to append() and not yet applied. The caller bounds this.
   std::size_t pending_bytes() const { return waiting_bytes_ + log_.pending_bytes(); }
 

@@ -35,16 +35,24 @@ bool QuoteLanes::wants(std::size_t quotes) {
 
 void QuoteLanes::post(std::size_t quotes, std::function<void()> work, std::function<void()> done) {
   waiting_.push_back({quotes, std::move(work), std::move(done)});
-  const auto is_free = [](const Worker& worker) { return worker.jobs.empty(); };
-  if (const auto free = std::ranges::find_if(workers_, is_free); free != workers_.end()) {
-    start(*free);
+  waiting_quotes_ += quotes;
+  if (waiting_quotes_ >= kQuotesAtOnce) return flush();
+  if (!flushing_) flushing_ = env_.after(0s, [this] { flush(); });
+}
+
+void QuoteLanes::flush() {
+  flushing_.reset();
+  for (Worker& worker : workers_) {
+    if (worker.jobs.empty() && !waiting_.empty()) start(worker);
   }
 }
 
 void QuoteLanes::start(Worker& worker) {
-  for (std::size_t quotes = 0; !waiting_.empty() && quotes < kQuotesAtOnce; waiting_.pop_front()) {
+  std::size_t quotes = 0;
+  for (; !waiting_.empty() && quotes < kQuotesAtOnce; waiting_.pop_front()) {
     quotes += worker.jobs.emplace_back(std::move(waiting_.front())).quotes;
   }
+  waiting_quotes_ -= quotes;
   if (!worker.lane) worker.lane = env_.make_lane(name_);
   worker.lane->post(
       [&worker] {
@@ -55,7 +63,7 @@ void QuoteLanes::start(Worker& worker) {
 
 void QuoteLanes::finish(Worker& worker) {
   const std::vector<Job> finished = std::exchange(worker.jobs, {});
-  if (!waiting_.empty()) start(worker);
+  if (!waiting_.empty() && !flushing_) start(worker);
   for (const Job& job : finished) {
     if (job.done) job.done();
   }

@@ -13,8 +13,8 @@ namespace comove {
 
 /// A few lanes that share out work on batches of quotes. Jobs start in order, and end in any.
 ///
-/// Passing work to a thread costs as much as packing 3,000 quotes. So a lane that comes free takes
-/// several of the jobs that are waiting, and a quiet gateway starts no lane at all.
+/// Passing work to a thread costs as much as packing 3,000 quotes. So a lane takes the jobs of a
+/// whole turn of the loop together, and a quiet gateway starts no lane at all.
 class QuoteLanes {
  public:
   /// A smaller batch is not worth passing on, unless the loop is busy with many such.
@@ -30,6 +30,9 @@ class QuoteLanes {
 
   /// As Lane::post. `done` may be empty, and must not destroy this.
   void post(std::size_t quotes, std::function<void()> work, std::function<void()> done);
+
+  /// Starts the jobs that are waiting for the end of the turn.
+  void flush();
 
  private:
   struct Job {
@@ -53,6 +56,8 @@ class QuoteLanes {
   std::size_t spell_quotes_ = 0;
   std::size_t last_spell_quotes_ = 0;
   std::deque<Job> waiting_;
+  std::size_t waiting_quotes_ = 0;
+  Handle flushing_;
   std::vector<Worker> workers_;
 };
 
