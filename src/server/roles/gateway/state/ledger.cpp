@@ -138,8 +138,7 @@ void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacke
     case wire::Record::kCatalog: {
       wire::CatalogChange change;
       invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
-      catalog_update_ = catalog_.apply(change, sealed_);
-      return lists_.add(catalog_update_, catalog_);
+      return apply_decided(record, catalog_.effect_of(std::move(change), sealed_));
     }
     case wire::Record::kLists:
       return lists_.add_batch(record.lists());
@@ -165,6 +164,15 @@ void Ledger::start_run(const wire::RunRecord& record) {
   }
   twins_.start_run(record, lines_);
   ++run_serial_;
+}
+
+void Ledger::apply_decided(const wire::Record& record, Catalog::Effect effect) {
+  invariant(effect.outcome().sealed() == count(sealed_),
+            "a change follows the same seal everywhere");
+  format_ = std::max(format_, record.format());
+  catalog_.take(effect);
+  catalog_update_ = std::move(effect);
+  lists_.add(catalog_update_, catalog_);
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
