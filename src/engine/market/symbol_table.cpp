@@ -8,6 +8,17 @@
 #include "base/text.hpp"
 
 namespace comove {
+namespace {
+
+template <typename Value>
+Value& unshared(std::shared_ptr<Value>& value) {
+  // Counting alone would not order our writes after the reads of a copy that has just let go.
+  // Taking a further share does.
+  if (std::shared_ptr(value).use_count() > 2) value = std::make_shared<Value>(*value);
+  return *value;
+}
+
+}  // namespace
 
 void validate_symbol(std::string_view name) {
   if (name.empty() || name.size() > kMaxSymbolBytes) {
@@ -65,13 +76,7 @@ void SymbolTable::release(std::span<const SymbolId> symbols) {
   if (4 * ids.size() < ids.capacity()) ids.rehash(0);
 }
 
-SymbolTable::Contents& SymbolTable::own_contents() {
-  // Counting alone would not order our writes after the reads of a copy that has just let go.
-  // Taking a further share does.
-  if (std::shared_ptr(contents_).use_count() > 2)
-    contents_ = std::make_shared<Contents>(*contents_);
-  return *contents_;
-}
+SymbolTable::Contents& SymbolTable::own_contents() { return unshared(contents_); }
 
 std::optional<SymbolId> SymbolTable::find(std::string_view name) const {
   const auto found = contents_->ids.find(absl::string_view(name.data(), name.size()));
@@ -84,30 +89,30 @@ void SymbolTable::prefetch(std::string_view name) const {
 }
 
 void SymbolMap::refresh(std::span<const std::string> names, const SymbolTable& table) {
-  numbers_.resize(names.size(), kNone);
+  if (numbers_->size() != names.size()) own_numbers().resize(names.size(), kNone);
   if (std::exchange(generation_, table.generation()) == table.generation()) return;
+  std::vector<std::uint32_t>& numbers = own_numbers();
   std::erase_if(mapped_, [&](SymbolId own) {
-    std::uint32_t& number = numbers_[index(own)];
+    std::uint32_t& number = numbers[index(own)];
     if (number >= table.size() || table.names()[number] != names[index(own)]) number = kNone;
     return number == kNone;
   });
 }
 
-bool SymbolMap::look_up(std::span<const std::uint32_t> own,
-                        std::span<std::uint32_t> numbers) const {
-  const std::span<const std::uint32_t> known = numbers_;
-  std::uint32_t all_bits = 0;
-#pragma GCC unroll 4
-  for (std::size_t i = 0; i < own.size(); ++i) {
-    if (own[i] >= known.size()) [[unlikely]]
-      return false;
-    all_bits |= numbers[i] = known[own[i]];
-  }
-  return all_bits != kNone;
+bool SymbolMap::has_all(std::span<const std::uint32_t> own) const {
+  const std::span<const std::uint32_t> numbers = *numbers_;
+  std::uint32_t highest = 0;
+  for (const std::uint32_t each : own) highest = each > highest ? each : highest;
+  if (highest >= numbers.size()) return own.empty();
+  return mapped_.size() == numbers.size() ||
+         std::ranges::none_of(own, [&](std::uint32_t each) { return numbers[each] == kNone; });
 }
 
+std::vector<std::uint32_t>& SymbolMap::own_numbers() { return unshared(numbers_); }
+
 void SymbolMap::set(SymbolId own, SymbolId number) {
-  numbers_[index(own)] = index(number);
+  invariant(!(*this)[own], "a symbol is given a number only while it has none");
+  own_numbers()[index(own)] = index(number);
   mapped_.push_back(own);
 }
 
@@ -116,7 +121,7 @@ void SymbolMap::find_all(std::span<const std::string> names, const SymbolTable& 
   refresh(names, table);
   for (std::uint32_t i = 0; i < names.size(); ++i) {
     if (i + kLookAhead < names.size()) table.prefetch(names[i + kLookAhead]);
-    if (numbers_[i] != kNone) continue;
+    if ((*numbers_)[i] != kNone) continue;
     if (const auto number = table.find(names[i])) set(SymbolId{i}, *number);
   }
 }
@@ -125,11 +130,10 @@ void SymbolMap::renumber(std::span<Quote> quotes, std::span<const std::string> n
                          SymbolTable& table) {
   refresh(names, table);
   for (Quote& quote : quotes) {
-    const std::uint32_t& number = numbers_[index(quote.symbol)];
-    if (number == kNone) [[unlikely]] {
+    if (!(*this)[quote.symbol]) [[unlikely]] {
       set(quote.symbol, table.intern(names[index(quote.symbol)]));
     }
-    quote.symbol = SymbolId{number};
+    quote.symbol = SymbolId{(*numbers_)[index(quote.symbol)]};
   }
 }
 

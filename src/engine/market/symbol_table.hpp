@@ -74,12 +74,14 @@ class SymbolMap {
   void refresh(std::span<const std::string> names, const SymbolTable& table);
 
   std::optional<SymbolId> operator[](SymbolId own) const {
-    const std::uint32_t number = numbers_[index(own)];
+    const std::uint32_t number = (*numbers_)[index(own)];
     return number == kNone ? std::nullopt : std::optional(SymbolId{number});
   }
-  void prefetch(SymbolId own) const { __builtin_prefetch(&numbers_[index(own)]); }
-  /// Writes the number of each of `own`, which may be any. Returns false if one has none.
-  bool look_up(std::span<const std::uint32_t> own, std::span<std::uint32_t> numbers) const;
+  void prefetch(SymbolId own) const { __builtin_prefetch(&(*numbers_)[index(own)]); }
+  /// Whether each of `own`, which may be any, has a number.
+  bool has_all(std::span<const std::uint32_t> own) const;
+  /// The numbers as they are now, by own number, for any thread.
+  std::shared_ptr<const std::vector<std::uint32_t>> snapshot() const { return numbers_; }
   void set(SymbolId own, SymbolId number);
 
   /// Sets the number of each name that `table` has. For many new names, it is quicker than finding
@@ -92,7 +94,11 @@ class SymbolMap {
  private:
   static constexpr std::uint32_t kNone = ~std::uint32_t{0};
 
-  std::vector<std::uint32_t> numbers_;
+  /// For a change that no snapshot may see.
+  std::vector<std::uint32_t>& own_numbers();
+
+  std::shared_ptr<std::vector<std::uint32_t>> numbers_ =
+      std::make_shared<std::vector<std::uint32_t>>();
   std::vector<SymbolId> mapped_;  ///< Those that have a number.
   std::uint64_t generation_ = 0;
 };

@@ -199,13 +199,13 @@ void FeedService::take(Producer& producer, wire::Batch& batch) {
     producer.stamp_lead_ms = std::max(0ns, to_time(stamp) - *clock) / 1ms;
     producer.stamped_at = env_.now();
   }
+  const bool is_lone_cursor = !batch.cursor().empty() && batch.quotes().symbol().empty();
   if (const auto text = leader_->take(*producer.session, batch)) {
     producer.link->send(notice(*text, false));
   }
   // The quotes may have been committed already, having come by another way.
   const wire::LineState* line = committed_.find_line(producer.session->line);
   const bool has_copies = line != nullptr && line->through() >= batch.first() && batch.has_quotes();
-  const bool is_lone_cursor = !batch.cursor().empty() && batch.quotes().symbol().empty();
   // A client may add such a cursor to its last batch of quotes.
   if (!batch.cursor().empty()) producer.lone_cursor = {batch.cursor_serial(), leader_->cursors()};
   if (has_copies || is_lone_cursor || (producer.session->twin && batch.ends()))

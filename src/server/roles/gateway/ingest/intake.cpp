@@ -70,17 +70,11 @@ QuoteBatch Intake::admit_whole(Symbols& symbols, UnixNanos clock,
     return {};
   }
   symbols.logged_as.refresh(symbols.names, ledger_.symbols());
-  wire::QuoteColumns logged;
-  logged.mutable_symbol()->Reserve(size);
-  const std::span numbers(logged.mutable_symbol()->AddNAlreadyReserved(size), size);
-  if (!symbols.logged_as.look_up({columns.symbol().data(), numbers.size()}, numbers)) return {};
+  if (!symbols.logged_as.has_all({columns.symbol().data(), static_cast<std::size_t>(size)}))
+    return {};
   const BatchTimes times = QuoteBatch::times_of(columns);
   if (!is_plausible(times.oldest, clock) || !is_plausible(times.newest, clock)) return {};
-  logged.mutable_time_delta()->Swap(columns.mutable_time_delta());
-  logged.mutable_bid()->Swap(columns.mutable_bid());
-  logged.mutable_spread()->Swap(columns.mutable_spread());
-  logged.set_price_unit(columns.price_unit());
-  return {std::move(logged), times};
+  return {std::move(columns), times, symbols.logged_as.snapshot()};
 }
 
 void Intake::sift(Symbols& symbols, std::uint64_t first, UnixNanos clock,

@@ -28,7 +28,7 @@ class Intake {
   static void learn_symbols(Symbols& symbols, const wire::Batch& batch);
 
   /// The short way, which decodes nothing, for columns that are well-formed and have no quote to
-  /// refuse and no symbol that is new to `symbols`. It takes all but their symbols out of them.
+  /// refuse and no symbol that is new to `symbols`. It moves from them.
   /// Otherwise it leaves them as they are, and returns an empty batch.
   QuoteBatch admit_whole(Symbols& symbols, UnixNanos clock, wire::QuoteColumns& columns) const;
 

@@ -25,7 +25,9 @@ struct QuoteBatch::Contents {
   absl::InlinedVector<Quote, kLastQuotes> last;
 
   std::once_flag decoded;
-  std::optional<wire::QuoteColumns> columns;  ///< Until then.
+  /// These two, until then.
+  std::optional<wire::QuoteColumns> columns;
+  std::shared_ptr<const std::vector<std::uint32_t>> numbers;
   std::vector<Quote> quotes;
 };
 
@@ -40,7 +42,8 @@ QuoteBatch::QuoteBatch(std::vector<Quote> quotes) {
   contents_->quotes = std::move(quotes);
 }
 
-QuoteBatch::QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times)
+QuoteBatch::QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times,
+                       std::shared_ptr<const std::vector<std::uint32_t>> numbers)
     : contents_(std::make_shared<Contents>()) {
   contents_->size = columns.symbol_size();
   contents_->times = times;
@@ -51,6 +54,7 @@ QuoteBatch::QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times)
     time = to_time(quote_units::wrapping_subtract(count(time), columns.time_delta(i)));
   }
   contents_->columns = std::move(columns);
+  contents_->numbers = std::move(numbers);
 }
 
 QuoteBatch QuoteBatch::unpack(std::string_view packed) {
@@ -76,7 +80,11 @@ std::span<const Quote> QuoteBatch::quotes() const {
   if (empty()) return {};
   Contents& all = *contents_;
   std::call_once(all.decoded, [&all] {
-    if (all.columns) from_columns(*all.columns, kMaxSymbols, all.quotes);
+    if (!all.columns) return;
+    if (const auto numbers = std::exchange(all.numbers, nullptr)) {
+      for (std::uint32_t& symbol : *all.columns->mutable_symbol()) symbol = (*numbers)[symbol];
+    }
+    from_columns(*all.columns, kMaxSymbols, all.quotes);
     all.columns.reset();
   });
   return all.quotes;

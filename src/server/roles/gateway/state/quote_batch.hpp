@@ -45,8 +45,9 @@ class QuoteBatch {
   QuoteBatch() = default;
   QuoteBatch(std::vector<Quote> quotes);  // NOLINT(google-explicit-constructor)
   /// Leaves the decoding to the thread that first asks for the quotes. The columns must be valid,
-  /// and not empty, and `times` must be those of times_of().
-  QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times);
+  /// and not empty, and `times` must be those of times_of(). Any `numbers` replace their symbols.
+  QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times,
+             std::shared_ptr<const std::vector<std::uint32_t>> numbers = {});
 
   /// Throws as unpack_quotes() does.
   static QuoteBatch unpack(std::string_view packed);
