@@ -38,7 +38,9 @@ std::uint64_t id_beyond_reach(const Ledger& ledger, UnixNanos now) {
   return highest;
 }
 
-wire::CatalogChange floor_above(std::uint64_t id, std::string_view identity, const Ledger& ledger) {
+wire::CatalogChange floor_above(std::uint64_t id, std::optional<wire::LogIdentity> restored,
+                                const Ledger& ledger) {
+  const std::string identity = wire::format_identity(restored.value_or(0));
   wire::CatalogChange change;
   change.set_seen(ledger.catalog().revision());
   wire::CatalogEntry& entry = *change.add_writes();
@@ -66,22 +68,21 @@ bool lift_ids(wire::Result& result, std::uint64_t floor) {
 
 std::optional<wire::CatalogChange> GroupIds::raise_floor(const Ledger& ledger, UnixNanos now,
                                                          const wire::CatalogChange& next) {
-  const std::string identity = wire::format_identity(restored_.value_or(0));
   if (awaits_floor(ledger)) {
     // The floor is rounded up and allows for a burst. That time is spent, or a second restore of
     // the same backup could come to the same floor.
     spent_until_ = now + 2 * kBurst + static_cast<int>(wire::kGroupIdBlock) * kTimeOfAnId;
-    return floor_above(id_beyond_reach(ledger, now), identity, ledger);
+    return floor_above(id_beyond_reach(ledger, now), restored_, ledger);
   }
   const std::uint64_t forgotten = ledger.lists().highest_id_forgotten_by(next);
   if (forgotten <= std::max<std::uint64_t>(ledger.lists().first_id(), 1)) return std::nullopt;
-  return floor_above(ledger.lists().highest_id(), identity, ledger);
+  return floor_above(ledger.lists().highest_id(), restored_, ledger);
 }
 
 bool GroupIds::awaits_floor(const Ledger& ledger) const {
+  if (!restored_) return false;
   const wire::CatalogEntry* last = ledger.catalog().find(kKey);
-  return restored_ &&
-         (last == nullptr || !last->value().ends_with(wire::format_identity(*restored_)));
+  return last == nullptr || !last->value().ends_with(wire::format_identity(*restored_));
 }
 
 std::optional<Duration> GroupIds::wait(UnixNanos now) const {

@@ -24,6 +24,14 @@ TwinTable without_numbers(const TwinTable& twins, const SymbolTable& symbols) {
   return {state, symbols};
 }
 
+/// A trail has thousands of names, and only readers use it.
+wire::Record without_trail(const wire::Record& record) {
+  wire::Record seal;
+  seal.set_format(record.format());
+  *seal.mutable_seal() = record.seal();
+  return seal;
+}
+
 }  // namespace
 
 Ledger::Ledger(std::string_view checkpoint) {
@@ -114,7 +122,7 @@ void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacke
                    unpacked ? *unpacked : QuoteBatch::unpack(record.quotes().packed()));
     case wire::Record::kSeal:
       keeper_.queue(PriceKeeper::kQuotesWorthWaking + record.seal().returns_size(),
-                    [record = record](LogStepper& stepper) { stepper.apply(record); });
+                    [seal = without_trail(record)](LogStepper& stepper) { stepper.apply(seal); });
       return note_seal(record.seal(), record.format());
     case wire::Record::kResult:
     case wire::Record::kEarlyResult:

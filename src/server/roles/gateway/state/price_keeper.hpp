@@ -30,8 +30,8 @@ class PriceKeeper {
  public:
   /// Beyond this much queued work, the loop does it itself, which holds the log back.
   static constexpr std::size_t kMaxQueuedQuotes = 1 << 20;
-  /// The lane is woken for this much.
-  static constexpr std::size_t kQuotesWorthWaking = 8192;
+  /// The lane is woken for this much, which a seal can still do itself in a third of a millisecond.
+  static constexpr std::size_t kQuotesWorthWaking = 32'768;
 
   explicit PriceKeeper(LogStepper stepper = {});
   /// A copy has no lane.
