@@ -13,6 +13,14 @@ namespace {
 /// Release 0.2.0 stored no return beyond 10%, and its logs replay as they were sealed.
 constexpr std::int32_t kEarlierClamp = 1'000'000;
 
+/// Ticks that a later window has displaced come in no order of their symbols.
+void prefetch(const Listings& listings, std::span<const Tick> ticks, std::size_t now) {
+  constexpr std::size_t kLookAhead = 24;
+  if (now + kLookAhead >= ticks.size()) return;
+  const SymbolId symbol = ticks[now + kLookAhead].symbol;
+  if (listings.has(symbol)) __builtin_prefetch(&listings.all()[listings.position(symbol)]);
+}
+
 /// The test of Listings::count_quoted().
 auto is_quoted_at(Version version, const wire::Settings& settings) {
   // The default window, which is a file's.
@@ -67,7 +75,9 @@ void Listings::Update::take(std::span<const Tick> ticks, bool are_last) {
   Tick* start = starts_.data() + earlier;
   const Version version = version_;
   const std::int64_t recent_ns = recent_ns_;
-  for (const Tick& tick : ticks) {
+  for (std::size_t i = 0; i < ticks.size(); ++i) {
+    if (!are_last) prefetch(listings_, ticks, i);
+    const Tick& tick = ticks[i];
     if (!listings_.has(tick.symbol)) [[unlikely]] {
       unlisted_.push_back(tick);
       continue;
@@ -93,7 +103,9 @@ void Listings::Update::make_moves(std::span<const Tick> starts) {
   const std::size_t earlier = moves.size();
   moves.resize(earlier + starts.size());
   Move* move = moves.data() + earlier;
-  for (const Tick& start : starts) {
+  for (std::size_t i = 0; i < starts.size(); ++i) {
+    prefetch(listings_, starts, i);
+    const Tick& start = starts[i];
     const Tick& end = listings_.all()[listings_.position(start.symbol)].tick;
     const std::int64_t from = start.time_ns >= split_ns_
                                   ? start.price

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
@@ -14,6 +15,13 @@ namespace {
 /// A quote's place is seldom in the cache, so it is fetched this many quotes early.
 constexpr std::size_t kLookAhead = 64;
 constexpr std::size_t kTicksAtOnce = 256;
+
+/// The start and the end of the second, which are the same if nanoseconds cannot hold them.
+std::pair<UnixNanos, UnixNanos> second_of(UnixNanos time) {
+  if (time < UnixNanos::min() + 1s || time > UnixNanos::max() - 1s) return {time, time};
+  const UnixNanos start = std::chrono::floor<std::chrono::seconds>(time);
+  return {start, start + 1s};
+}
 
 /// Leaves each symbol one tick, in the turn of its first. How many it had depends on when the book
 /// was last loaded, and replicas must save the same. `rows` is all 0 before and after.
@@ -71,30 +79,29 @@ void OpenWindows::save(wire::BookState& state) const {
 void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
                       const wire::Settings& settings, const SpreadLimits& spreads, Version sealed) {
   places_.resize(symbols);
-  for (const Quote& quote : quotes) {
+  const auto prepare = [symbols, places = places_.data()](const Quote& quote) {
     invariant(index(quote.symbol) < symbols, "a quote's symbol is in the book's table");
-  }
-  for (const Quote& quote : quotes.first(std::min(kLookAhead, quotes.size()))) {
-    __builtin_prefetch(&places_[index(quote.symbol)]);
-  }
+    __builtin_prefetch(&places[index(quote.symbol)]);
+  };
+  std::ranges::for_each(quotes.first(std::min(kLookAhead, quotes.size())), prepare);
   // Neighbouring quotes nearly always share a second, and so a window.
-  Version second = Version::min();
+  UnixNanos from;
+  UnixNanos until;
   Version version;
   Window* window = nullptr;
   std::uint32_t max_spread_e4 = 0;
   for (std::size_t i = 0; i < quotes.size(); ++i) {
     const Quote& quote = quotes[i];
-    const auto quote_second = std::chrono::floor<std::chrono::seconds>(quote.time);
-    if (quote_second != second) {
-      second = quote_second;
+    if (quote.time < from || quote.time >= until) [[unlikely]] {
+      std::tie(from, until) = second_of(quote.time);
       version = first_version(quote.time, sealed, wire::step_of(settings));
       window = &windows_[version];
       max_spread_e4 = spreads.at(version);
       if (window->size > 2 * symbols) compact(version, *window);
     }
-    if (i + kLookAhead < quotes.size()) {
-      __builtin_prefetch(&places_[index(quotes[i + kLookAhead].symbol)]);
-    }
+    if (i + kLookAhead < quotes.size()) prepare(quotes[i + kLookAhead]);
+    // The quotes have mostly been written by another core.
+    if (i + 4 * kLookAhead < quotes.size()) __builtin_prefetch(&quotes[i + 4 * kLookAhead]);
     const bool usable = is_usable(quote, max_spread_e4);
     put(version, *window, quote.symbol, usable ? count(quote.time) : Tick::kNever,
         usable ? quote.bid.nanos + quote.ask.nanos : 0);
