@@ -21,16 +21,6 @@ void prefetch(const Listings& listings, std::span<const Tick> ticks, std::size_t
   if (listings.has(symbol)) __builtin_prefetch(&listings.all()[listings.position(symbol)]);
 }
 
-/// The test of Listings::count_quoted().
-auto is_quoted_at(Version version, const wire::Settings& settings) {
-  // The default window, which is a file's.
-  constexpr std::uint32_t kMostSteps = 300;
-  const std::uint32_t steps = std::max(std::min(settings.window(), kMostSteps), settings.max_gap());
-  return [after = version - steps * wire::step_of(settings)](const Listings::Listing& listing) {
-    return listing.seen > after && listing.tick.price != 0;
-  };
-}
-
 }  // namespace
 
 std::int64_t recent_from_ns(Version version, const wire::Settings& settings) {
@@ -135,8 +125,7 @@ void Listings::find_stale(Version version, const wire::Settings& settings) {
   const Version unseen_since = version - settings.max_gap() * wire::step_of(settings);
   stale_.clear();
   for (std::uint32_t position = 0; const auto& [tick, seen] : listings_) {
-    if (tick.time_ns < recent_ns || seen <= unseen_since || tick.price == 0)
-      stale_.push_back(position);
+    if (tick.time_ns < recent_ns || seen <= unseen_since) stale_.push_back(position);
     ++position;
   }
 }
@@ -155,8 +144,6 @@ void Listings::mark_all_seen(Version version) {
 
 std::vector<Tick> Listings::delist(Version version, const wire::Settings& settings,
                                    const Universe& universe, const SymbolTable& symbols) {
-  const auto is_quoted = is_quoted_at(version, settings);
-  quoted_ = listings_.size() - stale_.size();
   // One with a price is kept for longer than returns need, so that a thinly quoted instrument does
   // not come and go between its quotes.
   const std::chrono::seconds step = wire::step_of(settings);
@@ -164,20 +151,16 @@ std::vector<Tick> Listings::delist(Version version, const wire::Settings& settin
   const Version priceless_due = version - settings.max_gap() * step;
   const Version priced_due = std::min(priceless_due, version - wire::reach(settings) * step);
   std::vector<Tick> gone;
-  for (const Listing& listing : stale()) {
-    const auto& [tick, seen] = listing;
+  for (const auto& [tick, seen] : stale()) {
     if (seen <= (tick.price == 0 ? priceless_due : priced_due) &&
         universe.activity().moves(tick.symbol) == 0) {
       gone.push_back(tick);
-    } else if (is_quoted(listing)) {
-      ++quoted_;
     }
   }
   stale_.clear();
   remove(gone);
   const std::vector<Tick> early = surplus(universe, symbols);
   remove(early);
-  if (!early.empty()) quoted_ = std::ranges::count_if(listings_, is_quoted);
   gone.insert(gone.end(), early.begin(), early.end());
   return gone;
 }

@@ -97,10 +97,6 @@ class Listings {
   std::vector<Tick> delist(Version version, const wire::Settings& settings,
                            const Universe& universe, const SymbolTable& symbols);
 
-  /// How many have a price, and a quote within the cluster's window. No reach forgets those, so
-  /// this does not depend on the views or on `list_reach`. It is as of the last delist().
-  std::uint32_t count_quoted() const { return quoted_; }
-
   /// In the order in which they were listed.
   std::span<const Listing> all() const { return listings_; }
   bool has(SymbolId symbol) const {
@@ -122,7 +118,6 @@ class Listings {
   std::vector<Listing> listings_;
   std::vector<std::uint32_t> position_of_;  ///< By symbol.
   std::vector<std::uint32_t> stale_;        ///< Positions.
-  std::uint32_t quoted_ = 0;
 };
 
 }  // namespace comove
