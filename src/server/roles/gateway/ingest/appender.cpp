@@ -1,6 +1,7 @@
 #include "roles/gateway/ingest/appender.hpp"
 
 #include <algorithm>
+#include <mutex>
 #include <utility>
 
 #include "base/error.hpp"
@@ -22,8 +23,12 @@ struct Appender::Job {
   std::optional<log::Mark> mark;
   std::size_t bytes = 0;
   bool ready = false;
+  std::unique_ptr<std::once_flag> encoded = std::make_unique<std::once_flag>();
 
-  void encode() {
+  /// On any thread. If another is at it, this waits for that.
+  void encode() { std::call_once(*encoded, &Job::encode_now, this); }
+
+  void encode_now() {
     if (!quotes.empty()) {
       record.mutable_quotes()->set_packed(packing.pack(quotes.quotes()));
       unusable = std::ranges::count_if(
@@ -47,6 +52,7 @@ void Appender::append(wire::Record record, std::optional<log::Mark> mark) {
   job->encode();
   job->bytes = job->payload.size();
   waiting_bytes_ += job->bytes;
+  if (job->record.has_seal()) finish_batches();
   finish(*job);
 }
 
@@ -83,8 +89,18 @@ std::shared_ptr<Appender::Job> Appender::enqueue(Job job) {
   return waiting_.emplace_back(std::make_shared<Job>(std::move(job)));
 }
 
+/// The lanes have had as long as a seal takes, so they have nearly always done them. But their word
+/// of that would come only after whatever else waits for the loop.
+void Appender::finish_batches() {
+  while (!waiting_.empty() && !waiting_.front()->quotes.empty()) {
+    const std::shared_ptr<Job> job = waiting_.front();
+    job->encode();
+    finish(*job);
+  }
+}
+
 void Appender::finish(Job& job) {
-  job.ready = true;
+  if (std::exchange(job.ready, true)) return;
   if (job.record.has_quotes()) {
     metrics_.add("quotes", job.quotes.size());
     metrics_.add("unusable_quotes", job.unusable);

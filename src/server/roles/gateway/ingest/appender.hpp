@@ -64,6 +64,7 @@ class Appender {
   struct Job;
 
   std::shared_ptr<Job> enqueue(Job job);
+  void finish_batches();
   void finish(Job& job);
   void drain();
 
