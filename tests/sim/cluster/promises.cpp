@@ -78,11 +78,14 @@ bool is_copy_of(const Message& shown, const wire::Result* stored) {
   for (const json::value& group : shown.fields.at("groups").as_array()) {
     shown_groups.push_back(group.at("members"));
   }
-  const double decided_ms =
-      to_millis(to_time(stored->decided_at_ns()) - to_version(stored->version()));
-  return shown_groups == groups &&
-         std::abs(shown.fields.at("stages_ms").at("decided").to_number<double>() - decided_ms) <
-             0.1 &&
+  const json::object& stages = shown.fields.at("stages_ms").as_object();
+  const auto is_at = [&](const char* stage, std::int64_t time_ns) {
+    const double stored_ms = to_millis(to_time(time_ns) - to_version(stored->version()));
+    return std::abs(stages.at(stage).to_number<double>() - stored_ms) < 0.1;
+  };
+  // A log that loses its tail may keep an early result, and make it whole a second time.
+  return shown_groups == groups && is_at("decided", stored->decided_at_ns()) &&
+         (!stages.contains("whole") || is_at("whole", stored->whole_at_ns())) &&
          (shown.groups_first ? shown.fields.contains("graph_pending")
                              : has_graph_of(shown, stored)) &&
          shown.fields.contains("unaided") == stored->unaided() &&
