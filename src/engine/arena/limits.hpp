@@ -20,6 +20,8 @@ struct ArenaLimits {
   /// From this many on, a judge leaves a costly view to its own judge, unless that is late.
   std::size_t least_to_rest = 50'000;
 
+  /// With this many members in all leads, the later groups are mended side by side.
+  std::size_t many_members = 4000;
   /// A group of this size is swept, and not searched for.
   std::size_t large = 6000;
 

@@ -131,7 +131,12 @@ void RingRanking::add_lead(const Clique& lead) {
 Groups RingRanking::rank(Task task) {
   task_ = std::move(task);
   begin();
-  if (!series_.is_closed() || !was_prepared_) search_side_by_side();
+  if (!series_.is_closed() || !was_prepared_) {
+    search_side_by_side(/*is_brief=*/false);
+  } else if (count_led() >= many_members_) {
+    fill_first_rank();
+    search_side_by_side(/*is_brief=*/true);
+  }
   fill_ranks();
   // A step that called for a sweep has moved the whole market, so its largest moves tell nothing.
   if (series_.is_closed() && task_.found.empty()) {
@@ -232,6 +237,19 @@ void RingRanking::fill_ranks() {
   }
 }
 
+void RingRanking::fill_first_rank() {
+  if (!ranked_.empty()) return;
+  const auto ranks = std::exchange(task_.rules.groups, 1);
+  fill_ranks();
+  task_.rules.groups = ranks;
+}
+
+std::size_t RingRanking::count_led() const {
+  std::size_t members = 0;
+  for (const Entry& entry : entries_) members += entry.lead.size();
+  return members;
+}
+
 /// Does the next thing that the entry lacks for a rank, and returns whether there was any.
 bool RingRanking::advance(Entry& entry) {
   const bool is_whole = !entry.found.empty() &&
@@ -327,8 +345,9 @@ void RingRanking::search_from(Entry& entry, Clique start, const Turn& turn) cons
 }
 
 /// Each may take slots from the leads below it. If two take the same, the smaller is searched again
-/// when its turn comes.
-void RingRanking::search_side_by_side() {
+/// when its turn comes. Brief searches are for all that have had none since the close, and long
+/// ones for those that have no ring.
+void RingRanking::search_side_by_side(bool is_brief) {
   std::vector<Entry*> order;
   for (Entry& entry : entries_) {
     if (!entry.is_ranked && !entry.lead.empty()) order.push_back(&entry);
@@ -349,14 +368,16 @@ void RingRanking::search_side_by_side() {
     if (2 * start.size() <= entry->lead.size()) continue;
     if (rank >= task_.rules.groups && entry->hope <= last_size) break;
     if (rank < task_.rules.groups) last_size = start.size();
-    if (rank++ > 0 && !entry->ring) jobs.push_back({entry, start, free, random_()});
+    if (rank++ > 0 && (is_brief ? entry->found.empty() : !entry->ring))
+      jobs.push_back({entry, start, free, random_()});
     for (const Vertex v : start) free[v] = 0;
   }
   crew_.for_each(jobs.size(), [&](std::size_t i) {
     if (task_.stop.stop_requested()) return;
     Job& job = jobs[i];
     Contest contest(series_, job.seed);
-    search_from(*job.entry, std::move(job.start), {job.free, contest});
+    search_from(*job.entry, std::move(job.start),
+                {.free = job.free, .contest = contest, .is_brief = is_brief});
     job.entry->is_maximal = false;
     job.entry->hope = job.entry->found.size();
   });

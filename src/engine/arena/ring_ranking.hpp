@@ -22,13 +22,15 @@ namespace comove {
 /// After it, it mends what it found with a short search, and makes each group maximal in the whole
 /// market. A ring is drawn when it is first needed, so whatever was not prepared is done then.
 /// One by one that could take longer than a step, and the judge would never catch up. So the later
-/// groups that missed their long search get it side by side.
+/// groups that missed their long search get it side by side. So do large ones their short search,
+/// since a move of the whole market makes all of them outgrow their rings at once.
 class RingRanking {
  public:
   /// A large lead gets no ring. The series and the crew are borrowed.
   RingRanking(const KnownSeries& series, const ArenaLimits& limits, std::uint64_t seed, Crew& crew)
       : series_(series),
         most_members_(limits.large),
+        many_members_(limits.many_members),
         random_(seed),
         contest_(series, random_()),
         crew_(crew) {}
@@ -101,9 +103,11 @@ class RingRanking {
   void add_lead(const Clique& lead);
   void begin();
   void fill_ranks();
+  void fill_first_rank();
+  std::size_t count_led() const;
   bool advance(Entry& entry);
   void search(Entry& entry);
-  void search_side_by_side();
+  void search_side_by_side(bool is_brief);
   void search_from(Entry& entry, Clique start, const Turn& turn) const;
   Clique search_ring(const Entry& entry, Clique start, const Turn& turn) const;
   void draw(Entry& entry, const Clique& centre, const Turn& turn) const;
@@ -119,6 +123,7 @@ class RingRanking {
 
   const KnownSeries& series_;
   std::size_t most_members_;
+  std::size_t many_members_;
   Random random_;
   Contest contest_;
   Crew& crew_;

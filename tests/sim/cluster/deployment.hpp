@@ -14,8 +14,11 @@
 namespace comove::sim {
 
 /// Makes a judge treat a simulated market as a large one, with rings that leave much of it out.
-inline constexpr ArenaLimits kTinyArenas{
-    .steady_members = 0, .most_products = 0, .large = 6, .least_for_stretches = 0};
+inline constexpr ArenaLimits kTinyArenas{.steady_members = 0,
+                                         .most_products = 0,
+                                         .many_members = 12,
+                                         .large = 6,
+                                         .least_for_stretches = 0};
 
 /// A plain view and a market-neutral one with a horizon, over a short window.
 wire::Settings usual_settings();

@@ -18,7 +18,7 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr Work kWork = 1'000'000;
-constexpr ArenaLimits kSmall{.most_products = 0, .large = 300};
+constexpr ArenaLimits kSmall{.most_products = 0, .many_members = 0, .large = 300};
 
 /// A market of 1,500 with three groups, whose chooser is told only its own last groups.
 class Choosing : public testing::Test {
@@ -185,7 +185,7 @@ TEST(Chooser, GivesSoundGroupsInEveryKindOfViewThroughLoudSteps) {
     Market market(3, 700, settings);
     market.groups = {range(0, 200), range(150, 150), range(280, 90), range(500, 40), range(600, 9)};
     market.run(50);
-    Chooser chooser(1, Crew::alone(), {.most_products = 0});
+    Chooser chooser(1, Crew::alone(), {.most_products = 0, .many_members = 500});
     Chooser::Hints hints;
     for (int i = 0; i < 40; ++i) {
       market.jump(range(random.below(400), random.below(300)),

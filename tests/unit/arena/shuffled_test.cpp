@@ -10,9 +10,10 @@ namespace comove::test {
 namespace {
 
 TEST(Chooser, GivesSoundGroupsWhileSlotsChangeHandsAndShrink) {
-  constexpr ArenaLimits kLimits[] = {{.steady_members = 0, .most_products = 0, .large = 6},
-                                     {.steady_members = 0, .most_products = 0},
-                                     {}};
+  constexpr ArenaLimits kLimits[] = {
+      {.steady_members = 0, .most_products = 0, .many_members = 12, .large = 6},
+      {.steady_members = 0, .most_products = 0},
+      {}};
   std::size_t groups = 0;
   for (std::uint64_t seed = 0; seed < 96; ++seed) {
     Random random(seed);
