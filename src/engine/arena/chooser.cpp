@@ -189,6 +189,7 @@ Chooser::Choice Chooser::choose(const WindowPtr& window, const Hints& hints, Wor
                              hints.leads, Team::allow_for_cold_start(work, hints.previous));
   }
   const Way way = choose_way(*window, hints.previous, was_short_, limits_);
+  large_.settle(series_);
   if (!graph_.close(window)) forget_products();
   Choice choice = way == Way::kRings ? in_rings(window, hints, work)
                                      : among_all(*window, graph_.edges(), hints, work);

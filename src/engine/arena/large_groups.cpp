@@ -53,6 +53,7 @@ void LargeGroups::prepare(const SlotSeries& series, const Groups& leads,
     if (slots >= least_) rounded_.reserve(series, Grain::kCoarse);
     return;
   }
+  if (watched_) watched_->measure(series, crew_, stop);
   const bool goes_on =
       renewal_ && renewal_->sweep &&
       places_between(renewal_->series.window(), series.window(), WatchedPairs::kMostSteps - 1);
@@ -60,9 +61,14 @@ void LargeGroups::prepare(const SlotSeries& series, const Groups& leads,
     if (stop.stop_requested() || (watched_ && !watched_->is_due(series.window()))) return;
     begin_renewal(series.shared_window(), large.front());
   }
-  if (!renewal_->sweep->go_on(crew_, stop)) return;
-  watched_.emplace(renewal_->series, std::move(*renewal_->sweep).take());
+  Sweep& sweep = *renewal_->sweep;
+  if (!sweep.go_on(crew_, stop) || !sweep.measure(crew_, stop)) return;
+  watched_.emplace(renewal_->series, std::move(sweep).take());
   renewal_->sweep.reset();
+}
+
+void LargeGroups::settle(KnownSeries& known) {
+  if (watched_) watched_->measure(known.whole(), crew_);
 }
 
 void LargeGroups::begin_renewal(const WindowPtr& window, const Clique& lead) {

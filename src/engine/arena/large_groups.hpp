@@ -38,6 +38,10 @@ class LargeGroups {
   /// asked to stop, a later call goes on, even for a later window.
   void prepare(const SlotSeries& series, const Groups& leads, const std::stop_token& stop = {});
 
+  /// Ends what prepare() has left of the work on the last sweep. To be called before `known`
+  /// closes.
+  void settle(KnownSeries& known);
+
   /// For the window in which `known` has closed. It looks along each large one of the `leads`, and
   /// each set of `shocked` slots, which one step has moved far in one direction. All may hold any
   /// numbers.

@@ -51,6 +51,13 @@ std::vector<Block> pack_all(const RoundedSeries& rounded, std::span<const Vertex
   return blocks;
 }
 
+/// Of two eligible slots.
+float excess_of(const SlotSeries& series, Vertex a, Vertex b) {
+  const double products = series.sum_of_products(a, b);
+  return std::copysign(series.excess(a, b, products),
+                       series.are_linked(a, b, products) ? 1.0F : -1.0F);
+}
+
 /// Lists the weak pairs of the last of `slots`, from place `first` on, with those before them.
 class Comparison {
  public:
@@ -97,10 +104,7 @@ class Comparison {
   float measure(Vertex a, Vertex b) const {
     const SlotSeries& series = rounded_.series();
     if (!series.is_eligible(a) || !series.is_eligible(b)) return -1;
-    if (margin_ == 0) return series.are_linked(a, b) ? 1 : -1;
-    const double products = series.sum_of_products(a, b);
-    return std::copysign(series.excess(a, b, products),
-                         series.are_linked(a, b, products) ? 1.0F : -1.0F);
+    return margin_ > 0 ? excess_of(series, a, b) : series.are_linked(a, b) ? 1 : -1;
   }
 
   std::vector<WeakPair> compare(const Block& block, Vertex first, std::size_t part,
@@ -110,12 +114,16 @@ class Comparison {
     const auto columns = piece(before, part, task_columns_);
     thread_local std::vector<Find> room;
     const std::span<const Find> finds =
-        rounded_.scan(block, columns, RoundedSeries::Rare::kBelow, room, margin_);
+        margin_ > 0 ? rounded_.scan_weak(block, columns, room, margin_)
+                    : rounded_.scan(block, columns, RoundedSeries::Rare::kBelow, room);
+    const auto to_measure = [&](const Find& find) {
+      return margin_ > 0 ? find.sure : find.doubtful;
+    };
     std::vector<WeakPair> found;
     std::uint64_t open = UINT64_MAX;
     for (std::size_t f = 0; f < finds.size(); ++f) {
       if (const std::size_t later = f + kFetchAhead;
-          later < finds.size() && (margin_ > 0 || (finds[later].doubtful & open) != 0))
+          later < finds.size() && (to_measure(finds[later]) & open) != 0)
         rounded_.series().prefetch(columns[finds[later].column]);
       const Vertex column = part * task_columns_ + finds[f].column;
       const std::uint64_t after =
@@ -124,8 +132,11 @@ class Comparison {
            rest &= rest - 1) {
         const int i = std::countr_zero(rest);
         WeakPair pair{.places = {first + i, column}};
-        if (margin_ > 0 || (finds[f].sure & bit(i)) == 0)
+        if ((to_measure(finds[f]) & bit(i)) != 0) {
           pair.excess = measure(slots_[first + i], slots_[column]);
+        } else if (margin_ > 0) {
+          pair.excess = WeakPair::kUnmeasured;
+        }
         if (pair.excess > margin_) continue;
         found.push_back(pair);
         own[i] = {own[i].pairs + 1, own[i].misses + (std::signbit(pair.excess) ? 1 : 0)};
@@ -152,6 +163,21 @@ NearClique Swept::near_clique() const {
     }
   }
   return near;
+}
+
+bool Swept::measure(const SlotSeries& series, float margin, Crew& crew,
+                    const std::stop_token& stop) {
+  crew.for_each(pairs.size(), [&](std::size_t list) {
+    if (stop.stop_requested()) return;
+    std::vector<WeakPair>& some = pairs[list];
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      if (!std::isnan(some[i].excess)) continue;
+      series.prefetch(slots[some[std::min(i + kFetchAhead, some.size() - 1)].places.b]);
+      some[i].excess = excess_of(series, slots[some[i].places.a], slots[some[i].places.b]);
+    }
+    std::erase_if(some, [margin](const WeakPair& pair) { return pair.excess > margin; });
+  });
+  return !stop.stop_requested();
 }
 
 Slots rank_by_share(const RoundedSeries& rounded, std::span<const Vertex> slots) {

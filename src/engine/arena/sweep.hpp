@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <span>
 #include <stop_token>
 #include <utility>
@@ -19,6 +20,9 @@ struct WeakPair {
   /// How far its correlation is above the threshold. Its sign says exactly whether the edge is
   /// missing, and a sweep without a margin gives no more than that.
   float excess = -1;
+
+  /// The excess of a pair that is known to be linked, until measure() has been called.
+  static constexpr float kUnmeasured = std::numeric_limits<float>::quiet_NaN();
 };
 
 /// Some slots, with the pairs among them that are under the threshold plus a margin.
@@ -28,6 +32,12 @@ struct Swept {
   std::vector<std::vector<WeakPair>> pairs;
 
   NearClique near_clique() const;
+
+  /// Gives each pair its excess, and drops those that are over the margin after all. That takes a
+  /// quarter of the sweep's time, and no clique waits for it. `series` is at the sweep's window.
+  /// Returns whether it has ended. If it is asked to stop, it keeps what it has done.
+  bool measure(const SlotSeries& series, float margin, Crew& crew,
+               const std::stop_token& stop = {});
 };
 
 /// `slots` by their shares of some series, the greatest first.
@@ -45,6 +55,10 @@ class Sweep {
 
   /// Returns whether it has ended. If it is asked to stop, it keeps all but its last batch.
   bool go_on(Crew& crew, const std::stop_token& stop = {});
+  /// As Swept::measure(), once it has ended.
+  bool measure(Crew& crew, const std::stop_token& stop) {
+    return swept_.measure(rounded_.series(), margin_, crew, stop);
+  }
   Swept take() && { return std::move(swept_); }
 
  private:

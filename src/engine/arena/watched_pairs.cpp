@@ -56,6 +56,11 @@ WatchedPairs::WatchedPairs(const SlotSeries& series, Swept swept)
   for (const Vertex v : swept_.slots) loadings_.push_back(series.loading(v));
 }
 
+void WatchedPairs::measure(const SlotSeries& series, Crew& crew, const std::stop_token& stop) {
+  if (!is_measured_ && series.shared_window() == window_)
+    is_measured_ = swept_.measure(series, kMargin, crew, stop);
+}
+
 bool WatchedPairs::is_due(const Window& window) const {
   return is_worn_ || !places_between(*window_, window, kMostSteps - kStepsToRenew);
 }

@@ -23,8 +23,12 @@ class WatchedPairs {
   /// After more steps the ranking has changed enough to cost the group a member.
   static constexpr std::size_t kMostSteps = 8;
 
-  /// `swept` has that margin, and is of the window that `series` is at.
+  /// `swept` has that margin, and is of the window that `series` is at. Pairs that are not measured
+  /// are settled from the returns in every later window.
   WatchedPairs(const SlotSeries& series, Swept swept);
+
+  /// As Swept::measure(), if `series` is still at the sweep's window.
+  void measure(const SlotSeries& series, Crew& crew, const std::stop_token& stop = {});
 
   /// The missing edges among the swept slots, in the window that `series` is at. Those that have
   /// jumped or have been replaced are strays. Empty if the window is not a little later, or if too
@@ -39,6 +43,7 @@ class WatchedPairs {
   /// The window of the sweep, and each place's loading in it.
   WindowPtr window_;
   std::vector<Loading> loadings_;
+  bool is_measured_ = false;
   bool is_worn_ = false;
 };
 

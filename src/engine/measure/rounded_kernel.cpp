@@ -281,11 +281,23 @@ class Scan {
     }
   }
 
+  /// From now on `sure` has the rows that may be beyond this further bar.
+  void split_at(float bar, float slack) {
+    high_ = sign_ * bar - 2 * slack;
+    doubt_sign_ = 1;
+  }
+
   /// Returns the end of the finds.
+  Find* list(std::span<const Vertex> columns, Find* finds) const {
+    if (shelf_.grain == Grain::kFine) return run<Grain::kFine>(columns, finds);
+    return has_runs(shelf_.stride) ? run<Grain::kCoarse, true>(columns, finds)
+                                   : run<Grain::kCoarse>(columns, finds);
+  }
+
+ private:
   template <Grain kGrain, bool kInRuns = false>
   Find* run(std::span<const Vertex> columns, Find* finds) const;
 
- private:
   /// After this many patches in a row that did not pass their stop, the stop before is tried.
   static constexpr std::size_t kStreak = 24;
 
@@ -329,7 +341,8 @@ class Scan {
                      hn::Load(kFloats, &rows_.shares[at]) * hn::Set(kFloats, sign_ * column.share));
       const Floats doubt =
           hn::Load(kFloats, &rows_.doubts[kLast][at]) * hn::Set(kFloats, column.doubts[kLast]);
-      store_bits(kFloats, hn::Gt(value - doubt, hn::Set(kFloats, high_)), sure, at);
+      const Floats bound = hn::MulAdd(doubt, hn::Set(kFloats, doubt_sign_), value);
+      store_bits(kFloats, hn::Gt(bound, hn::Set(kFloats, high_)), sure, at);
       store_bits(kFloats, hn::Ge(value + doubt, hn::Set(kFloats, low_)), possible, at);
     }
   }
@@ -339,6 +352,7 @@ class Scan {
   float sign_;
   float low_;
   float high_;
+  float doubt_sign_ = -1;
   std::array<float, 2> share_ends_{};
   std::array<float, kStops> most_doubts_{};
   Line<float> scales_{};
@@ -519,22 +533,25 @@ void pack_rows(RoundedShelf shelf, std::span<const Vertex> slots, RoundedRows& r
   }
 }
 
+std::size_t scan_below(const RoundedRows& rows, RoundedShelf shelf, std::span<const Vertex> columns,
+                       float bar, float lower_bar, float slack, Find* finds) {
+  Scan scan(rows, shelf, -1, bar, slack);
+  scan.split_at(lower_bar, slack);
+  return scan.list(columns, finds) - finds;
+}
+
 std::size_t scan_rows(const RoundedRows& rows, RoundedShelf shelf, std::span<const Vertex> columns,
                       Rare rare, float bar, float slack, Find* finds) {
   const Scan scan(rows, shelf, rare == Rare::kAbove ? 1 : -1, bar, slack);
-  if (shelf.grain == Grain::kFine) return scan.run<Grain::kFine>(columns, finds) - finds;
-  const auto run = [&](std::span<const Vertex> some) {
-    return has_runs(shelf.stride) ? scan.run<Grain::kCoarse, true>(some, finds)
-                                  : scan.run<Grain::kCoarse>(some, finds);
-  };
-  if (rare != Rare::kAbove || !is_short(shelf.stride)) return run(columns) - finds;
+  if (shelf.grain == Grain::kFine || rare != Rare::kAbove || !is_short(shelf.stride))
+    return scan.list(columns, finds) - finds;
   thread_local std::vector<std::uint32_t> room;
   room.resize(std::max(room.size(), columns.size()));
   const std::span<const std::uint32_t> places =
       sift(rows, shelf, columns, bar - slack, room.data());
   std::vector<Vertex> sifted(places.size());
   std::ranges::transform(places, sifted.begin(), [&](std::uint32_t c) { return columns[c]; });
-  const std::span<Find> found(finds, run(sifted));
+  const std::span<Find> found(finds, scan.list(sifted, finds));
   for (Find& find : found) find.column = places[find.column];
   return found.size();
 }
@@ -548,6 +565,7 @@ namespace comove::kernel {
 HWY_EXPORT(round_series);
 HWY_EXPORT(pack_rows);
 HWY_EXPORT(scan_rows);
+HWY_EXPORT(scan_below);
 
 RoundedTerms round_series(const float* returns, const Residual& fit, std::size_t places,
                           Grain grain, float* room, std::uint8_t* bytes) {
@@ -561,6 +579,11 @@ void pack_rows(RoundedShelf shelf, std::span<const Vertex> slots, RoundedRows& r
 std::size_t scan_rows(const RoundedRows& rows, RoundedShelf shelf, std::span<const Vertex> columns,
                       Rare rare, float bar, float slack, Find* finds) {
   return HWY_DYNAMIC_DISPATCH(scan_rows)(rows, shelf, columns, rare, bar, slack, finds);
+}
+
+std::size_t scan_below(const RoundedRows& rows, RoundedShelf shelf, std::span<const Vertex> columns,
+                       float bar, float lower_bar, float slack, Find* finds) {
+  return HWY_DYNAMIC_DISPATCH(scan_below)(rows, shelf, columns, bar, lower_bar, slack, finds);
 }
 
 }  // namespace comove::kernel

@@ -99,4 +99,9 @@ struct Find {
 std::size_t scan_rows(const RoundedRows& rows, RoundedShelf shelf, std::span<const Vertex> columns,
                       Rare rare, float bar, float slack, Find* finds);
 
+/// The same for the rows that may be below `bar`. But `sure` has those of them that may be below
+/// `lower_bar` too.
+std::size_t scan_below(const RoundedRows& rows, RoundedShelf shelf, std::span<const Vertex> columns,
+                       float bar, float lower_bar, float slack, Find* finds);
+
 }  // namespace comove::kernel

@@ -183,6 +183,17 @@ std::span<const RoundedSeries::Find> RoundedSeries::scan(const Block& block,
           kernel::scan_rows(block, shelf(), columns, rare, bar, slack(window), room.data())};
 }
 
+std::span<const RoundedSeries::Find> RoundedSeries::scan_weak(const Block& block,
+                                                              std::span<const Vertex> columns,
+                                                              std::vector<Find>& room,
+                                                              float margin) const {
+  const Window& window = series_->window();
+  const float threshold = static_cast<float>(window.threshold_e4()) / 1e4F;
+  room.resize(std::max(room.size(), columns.size()));
+  return {room.data(), kernel::scan_below(block, shelf(), columns, threshold + margin, threshold,
+                                          slack(window), room.data())};
+}
+
 std::vector<Bundle> link_rows(const RoundedSeries& rounded, std::span<const Vertex> rows,
                               std::span<const Vertex> columns) {
   constexpr std::size_t kFetchAhead = 4;

@@ -54,6 +54,10 @@ class RoundedSeries {
   /// 0.
   std::span<const Find> scan(const Block& block, std::span<const Vertex> columns, Rare rare,
                              std::vector<Find>& room, float margin = 0) const;
+  /// The same for the pairs that may be under the threshold plus `margin`. But `sure` has those of
+  /// them that may be under the threshold itself, so the `doubtful` ones are linked.
+  std::span<const Find> scan_weak(const Block& block, std::span<const Vertex> columns,
+                                  std::vector<Find>& room, float margin) const;
 
  private:
   /// `loading_of` is by slot, over the places from `first` on.

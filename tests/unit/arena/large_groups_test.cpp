@@ -1,6 +1,8 @@
 // Sweeps, and the groups that come of them, against the correlators' graph.
 #include "arena/large_groups.hpp"
 
+#include <map>
+#include <ranges>
 #include <set>
 #include <thread>
 
@@ -68,6 +70,8 @@ TEST_F(Sweeping, GivesTheMissingEdgesOfItsWindowAndOfLaterOnesWhileSomeSlotsJump
     const Swept swept = sweep(market, WatchedPairs::kMargin);
     EXPECT_GT(expect_exact(swept.near_clique(), market.graph()), 100);
     WatchedPairs watched(series, swept);
+    WatchedPairs unmeasured = watched;
+    watched.measure(series, crew);
     std::size_t strays = 0;
     for (Vertex i = 0; i < 4; ++i) {
       market.jump(range(100 * i + 100, 4),
@@ -75,6 +79,7 @@ TEST_F(Sweeping, GivesTheMissingEdgesOfItsWindowAndOfLaterOnesWhileSomeSlotsJump
       const std::optional<NearClique> near = watched.near_clique(follow(market), crew);
       ASSERT_TRUE(near) << i;
       EXPECT_GT(expect_exact(*near, market.graph()), 100);
+      EXPECT_GT(expect_exact(unmeasured.near_clique(series, crew).value(), market.graph()), 100);
       strays += near->strays.size();
     }
     EXPECT_GT(strays, 0);
@@ -84,7 +89,8 @@ TEST_F(Sweeping, GivesTheMissingEdgesOfItsWindowAndOfLaterOnesWhileSomeSlotsJump
 
 TEST_F(Sweeping, FindsTheEdgesThatPairsWithAMarginLoseByMovingApart) {
   Market market = crashed_market(settings_for({}, 300, 4000));
-  const Swept swept = sweep(market, WatchedPairs::kMargin);
+  Swept swept = sweep(market, WatchedPairs::kMargin);
+  swept.measure(series, WatchedPairs::kMargin, crew);
   WatchedPairs watched(series, swept);
   for (int i = 0; i < 2; ++i) {
     Returns returns = market.draw();
@@ -100,6 +106,33 @@ TEST_F(Sweeping, FindsTheEdgesThatPairsWithAMarginLoseByMovingApart) {
     for (const WeakPair& pair : pairs) unforeseen.erase({pair.places.a, pair.places.b});
   }
   EXPECT_GT(unforeseen.size(), 20);
+}
+
+TEST_F(Sweeping, LeavesMostWeakPairsToBeMeasuredLaterAndThenHasExactlyThoseWithinItsMargin) {
+  constexpr float kMargin = WatchedPairs::kMargin;
+  Swept swept = sweep(crashed_market(settings_for({}, 300, 4000)), kMargin);
+  std::vector<WeakPair> before;
+  std::ranges::copy(std::views::join(swept.pairs), std::back_inserter(before));
+  const auto is_unmeasured = [](const WeakPair& pair) { return std::isnan(pair.excess); };
+  EXPECT_GT(2 * std::ranges::count_if(before, is_unmeasured), std::ssize(before));
+
+  std::stop_source stop;
+  stop.request_stop();
+  EXPECT_FALSE(swept.measure(series, kMargin, crew, stop.get_token()));
+  ASSERT_TRUE(swept.measure(series, kMargin, crew));
+  using Pairs = std::map<std::pair<Vertex, Vertex>, float>;
+  Pairs found;
+  for (const auto& [places, excess] : std::views::join(swept.pairs))
+    found[{places.a, places.b}] = excess;
+  Pairs expected;
+  for (Vertex a = 0; a < swept.slots.size(); ++a) {
+    for (Vertex b = 0; b < a; ++b) {
+      const auto [u, v] = std::pair(swept.slots[a], swept.slots[b]);
+      const float excess = series.excess(u, v, series.sum_of_products(u, v));
+      if (excess <= kMargin) expected[{a, b}] = excess;
+    }
+  }
+  EXPECT_EQ(found, expected);
 }
 
 TEST_F(Sweeping, IsGivenUpWhenTheWholeMarketHasMovedAgain) {

@@ -58,6 +58,23 @@ std::size_t expect_true_finds(const RoundedSeries& rounded, std::span<const Vert
   return doubts;
 }
 
+/// Every pair that misses its edge must be `sure`, and no other list may differ from scan()'s.
+void expect_true_weak_pairs(const RoundedSeries& rounded, std::span<const Vertex> all) {
+  constexpr float kMargin = 0.03F;
+  const auto rows = all.first(kTile);
+  const RoundedSeries::Block block = rounded.pack(rows);
+  std::vector<RoundedSeries::Find> room;
+  std::vector<std::uint64_t> weak(all.size());
+  for (const auto& find : rounded.scan(block, all, RoundedSeries::Rare::kBelow, room, kMargin))
+    weak[find.column] = find.sure | find.doubtful;
+  std::vector<RoundedSeries::Find> finds(all.size());
+  for (const auto& find : rounded.scan_weak(block, all, room, kMargin)) finds[find.column] = find;
+  for (const Vertex v : all) {
+    EXPECT_EQ(finds[v].sure | finds[v].doubtful, weak[v]) << "column " << v;
+    EXPECT_EQ(finds[v].sure | rounded.series().linked_among(rows, UINT64_MAX, v), UINT64_MAX) << v;
+  }
+}
+
 TEST(RoundedSeries, EveryInstructionSetIsRightAboutAllButAFewPairsInDoubt) {
   std::vector<Vertex> all(kSlots);
   std::iota(all.begin(), all.end(), 0);
@@ -74,6 +91,7 @@ TEST(RoundedSeries, EveryInstructionSetIsRightAboutAllButAFewPairsInDoubt) {
         for (const auto rare : {RoundedSeries::Rare::kAbove, RoundedSeries::Rare::kBelow}) {
           EXPECT_LT(expect_true_finds(rounded, all, rare), kSlots * kSlots / 10);
         }
+        expect_true_weak_pairs(rounded, all);
       }
     }
     hwy::SetSupportedTargetsForTest(0);
