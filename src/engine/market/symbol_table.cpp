@@ -101,9 +101,16 @@ void SymbolMap::refresh(std::span<const std::string> names, const SymbolTable& t
 
 bool SymbolMap::has_all(std::span<const std::uint32_t> own) const {
   const std::span<const std::uint32_t> numbers = *numbers_;
-  std::uint32_t highest = 0;
-  for (const std::uint32_t each : own) highest = each > highest ? each : highest;
-  if (highest >= numbers.size()) return own.empty();
+  const auto size = static_cast<std::uint32_t>(numbers.size());
+  // The compiler uses vectors only for a loop whose length it knows.
+  constexpr std::size_t kBlock = 64;
+  std::uint32_t beyond = 0;
+  std::size_t at = 0;
+  for (; at + kBlock <= own.size(); at += kBlock) {
+    for (std::size_t i = 0; i < kBlock; ++i) beyond += own[at + i] >= size ? 1 : 0;
+  }
+  for (; at < own.size(); ++at) beyond += own[at] >= size ? 1 : 0;
+  if (beyond > 0) return false;
   return mapped_.size() == numbers.size() ||
          std::ranges::none_of(own, [&](std::uint32_t each) { return numbers[each] == kNone; });
 }

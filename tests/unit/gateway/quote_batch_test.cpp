@@ -24,10 +24,11 @@ class QuoteBatches : public testing::Test {
   std::vector<Quote> next_quotes(std::size_t most) {
     const double odd = random.chance(0.5) ? 0 : 2.0 / static_cast<double>(most);
     const double unusable = random.chance(0.2) ? 0.95 : 0.1;
+    const Duration disorder = random.chance(0.5) ? 1ns : 20ms;
     std::vector<Quote> quotes(random.below(most) + 1);
     for (Quote& quote : quotes) {
       now += up_to(random.chance(odd) ? 4s : 200ms / most);
-      const Duration off = random.chance(odd) ? up_to(8s) - 4s : -up_to(20ms);
+      const Duration off = random.chance(odd) ? up_to(8s) - 4s : -up_to(disorder);
       const Price bid{Price::kOne + static_cast<std::int64_t>(random.below(100))};
       quote = {now + off, static_cast<SymbolId>(random.below(kSymbols)), bid,
                random.chance(unusable) ? Price{} : bid};

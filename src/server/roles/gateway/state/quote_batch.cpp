@@ -15,6 +15,8 @@ namespace {
 
 /// One of so many quotes is nearly always usable.
 constexpr std::size_t kLastQuotes = 8;
+/// A whole batch of shorter ones adds up to a Duration.
+constexpr std::uint64_t kShortDelta = (std::uint64_t{1} << 63) / kMaxBatchQuotes;
 
 }  // namespace
 
@@ -64,8 +66,24 @@ QuoteBatch QuoteBatch::unpack(std::string_view packed) {
 }
 
 BatchTimes QuoteBatch::times_of(const wire::QuoteColumns& columns) {
-  BatchTimes times(to_time(columns.time_delta(0)));
-  for (const std::int64_t delta : columns.time_delta() | std::views::drop(1)) {
+  const UnixNanos first = to_time(columns.time_delta(0));
+  const std::span deltas =
+      std::span(columns.time_delta().data(), columns.time_delta_size()).subspan(1);
+  std::uint64_t sum = 0;
+  std::uint64_t all_bits = 0;
+#pragma GCC unroll 8
+  for (const std::uint64_t delta : deltas) {
+    sum += delta;
+    all_bits |= delta;
+  }
+  BatchTimes times(first);
+  // Most batches are in order, and nothing wraps around.
+  if (all_bits < kShortDelta && first < UnixNanos::max() - Duration(sum)) {
+    times.last = times.newest = first + Duration(sum);
+    times.longest_jump = Duration(all_bits);
+    return BatchTimes(times);
+  }
+  for (const std::int64_t delta : deltas) {
     times.add(to_time(quote_units::wrapping_add(count(times.last), delta)));
   }
   // Were `times` itself returned, it would stay in memory throughout, in case it overlaps a delta.

@@ -33,7 +33,7 @@ struct BatchTimes {
   UnixNanos last;
   UnixNanos oldest;
   UnixNanos newest;
-  /// The furthest that a quote is ahead of all those before it.
+  /// No quote is further than this ahead of all those before it.
   Duration longest_jump{};
 };
 
