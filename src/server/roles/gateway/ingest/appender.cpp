@@ -44,6 +44,7 @@ struct Appender::Job {
     }
     if (complete) complete(record);
     payload = wire::serialize(record);
+    if (!quotes.empty()) std::string().swap(*record.mutable_quotes()->mutable_packed());
   }
 };
 
@@ -119,15 +120,15 @@ void Appender::drain() {
     if (index != 0 && job.record.has_seal()) on_seal_(std::move(*job.record.mutable_seal()));
     if (index != 0 && !job.quotes.empty() && unapplied_quotes_ < kMaxKeptQuotes) {
       unapplied_quotes_ += job.quotes.size();
-      unapplied_.emplace(index, std::move(job.quotes));
+      unapplied_.emplace(index, UnpackedRecord{std::move(job.record), std::move(job.quotes)});
     }
   }
 }
 
-std::optional<QuoteBatch> Appender::release_quotes(log::Index index) {
+std::optional<UnpackedRecord> Appender::release_quotes(log::Index index) {
   auto kept = unapplied_.extract(index);
   if (!kept) return std::nullopt;
-  unapplied_quotes_ -= kept.mapped().size();
+  unapplied_quotes_ -= kept.mapped().quotes.size();
   return std::move(kept.mapped());
 }
 

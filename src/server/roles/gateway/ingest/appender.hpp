@@ -57,8 +57,8 @@ class Appender {
   /// Bytes given to append() and not yet applied. The caller bounds this.
   std::size_t pending_bytes() const { return waiting_bytes_ + log_.pending_bytes(); }
 
-  /// The quotes of the record at `index`, if they were kept unpacked.
-  std::optional<QuoteBatch> release_quotes(log::Index index);
+  /// The record at `index`, if it has quotes and they were kept unpacked.
+  std::optional<UnpackedRecord> release_quotes(log::Index index);
 
  private:
   struct Job;
@@ -75,7 +75,7 @@ class Appender {
   std::deque<std::shared_ptr<Job>> waiting_;
   std::size_t waiting_bytes_ = 0;
   bool was_refused_ = false;
-  std::map<log::Index, QuoteBatch> unapplied_;
+  std::map<log::Index, UnpackedRecord> unapplied_;
   std::size_t unapplied_quotes_ = 0;
   QuotePacker packer_;
   QuoteLanes lanes_;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/quote.hpp"
-#include "comove/feed.pb.h"
+#include "comove/record.pb.h"
 
 namespace comove {
 
@@ -66,6 +66,12 @@ class QuoteBatch {
  private:
   struct Contents;
   std::shared_ptr<Contents> contents_;
+};
+
+/// A record of quotes that need not be parsed again when it is committed.
+struct UnpackedRecord {
+  wire::Record record;  ///< Without `packed`.
+  QuoteBatch quotes;
 };
 
 }  // namespace comove

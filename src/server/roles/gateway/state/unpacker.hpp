@@ -14,7 +14,7 @@
 namespace comove {
 
 /// Unpacks a follower's quotes on lanes while their entries are being synced and committed, which
-/// leaves the loop only to book them. It is a short cut that nothing waits for: the loop itself
+/// leaves the loop no pass over them. It is a short cut that nothing waits for: the loop itself
 /// unpacks whatever is not ready in time.
 class Unpacker {
  public:
@@ -26,8 +26,8 @@ class Unpacker {
   /// As log::Listener::on_preview.
   bool preview(log::Index index, std::shared_ptr<const std::string> payload);
 
-  /// The quotes of the entry that is being applied, if they are ready. Call it for every entry.
-  std::optional<QuoteBatch> take(log::Index index, std::string_view payload);
+  /// The entry that is being applied, if it is ready. Call it for every entry.
+  std::optional<UnpackedRecord> take(log::Index index, std::string_view payload);
 
  private:
   struct Job;
