@@ -284,7 +284,8 @@ void Track::accumulate(const Jumps& jumps, int sign) {
   if (!jumps) return;
   for (const Jump& jump : *jumps) {
     const auto sum = jump_sums_.try_emplace(jump.key).first;
-    if ((sum->second += sign * jump.value) == 0) jump_sums_.erase(sum);
+    sum->second += sign * jump.value;
+    if (sum->second == 0) jump_sums_.erase(sum);
     const auto slot = slots_.find(jump.key);
     if (slot != slots_.end()) own_sums().add_price_change(slot->second, sign * jump.value);
   }

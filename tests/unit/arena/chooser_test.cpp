@@ -305,7 +305,9 @@ TEST(Chooser, FindsTheSectorsThatACrashLeavesInTheVersionAtWhichItEnters) {
   Team team(2, crew);
   team.search(market.graph(), GroupRules::of(market.window()->settings()), chosen, 100 * kWork);
   const auto total = [](const Groups& groups) {
-    return std::ranges::distance(std::views::join(groups));
+    std::size_t members = 0;
+    for (const Clique& group : groups) members += group.size();
+    return members;
   };
   EXPECT_GE(chosen.front().size(), limits.large);
   EXPECT_GE(100 * total(chosen), 98 * total(team.groups()));
