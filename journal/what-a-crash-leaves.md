@@ -64,8 +64,10 @@ The 536 was the p99 of all choices, and also counted those that a judge makes fo
 The slowest view is the emerging one, whose judge that is. **I could not reproduce its tail.** Alone it takes 80 in the median and 120 at worst in 200 versions. Unprepared it takes 220 to 310, and preparing it takes 1.2 to 1.6 s of processor time in each step.
 A judge began that only after the commit of its last result, so on a host that steals cores one slow version could make the next unprepared. It now begins at once, and logs a version that takes over 200 ms, with whether it was prepared.
 
-On 15 machines, with that change and hosts that stole little, choices then had a p99 of 140 and results were encoded by 169. That does not show which of the two helped.
-The only slow version after the start was the plain view's, at 300. In the benchmark such versions are a move of the whole market, after which all ten groups outgrow their rings, and got new ones one by one.
+On 15 machines whose hosts stole little, choices then had a p99 of 140 and 144 in two runs, and results were encoded by 169. **But release 0.8.0 had no tail there either:**
+over 38 versions its third judge was done at 115 in the median and 167 at worst, against 117 and 151, and 119 and 158. So the tail was probably that run's hosts, and the change has no measured gain.
+
+Those two runs logged three versions of the plain and neutral views at 280 to 300. In the benchmark the plain view's slowest follow a move of the whole market, after which all ten groups outgrow their rings, and got new ones one by one.
 Now the first is settled, and then the others side by side.
 
 | The plain view, seed 9401 | Before | Now |

@@ -93,6 +93,35 @@ TEST(AllPairs, FindsNewGroupsAmongChanceEdgesInAFewProspectsWithAnyCrew) {
   EXPECT_EQ(choose(shared, market, {}).groups, choice.groups);
 }
 
+TEST(AllPairs, FindsTheGroupsOfADenseGraphWithAnyCrewAndAgainInTheSameMatrix) {
+  // Few of the first's members dive, and the second has too many edges for lists of neighbours.
+  for (const Vertex largest : {600, 1200}) {
+    Market market(5, 2000, three_groups());
+    market.groups = {range(100, largest), range(1400, 300), range(1800, 40)};
+    market.run(100);
+    Crew crew(3);
+    const ArenaLimits limits{.least_to_prospect = 0, .prospects = 600};
+    AllPairs alone(1, Crew::alone(), limits);
+    AllPairs shared(1, crew, limits);
+    EXPECT_EQ(choose(alone, market, {}).groups, market.groups);
+    EXPECT_EQ(choose(shared, market, {}).groups, market.groups);
+    market.groups = {range(700, largest), range(0, 300), range(400, 40)};
+    market.run(100);
+    EXPECT_EQ(choose(shared, market, {}).groups, market.groups);
+  }
+}
+
+TEST(Graph, ThatIsVeryLargeStartsEmptyInMemoryThatAnotherHasUsed) {
+  constexpr Vertex kSlots = 17'000;
+  for (int i = 0; i < 3; ++i) {
+    Graph graph;
+    graph.grow(kSlots);
+    graph.rewrite([](std::uint64_t* /*rows*/) {}, Crew::alone());
+    EXPECT_EQ(graph.edges(), 0);
+    for (Vertex v = 1; v < kSlots; ++v) graph.flip(v, v / 2);
+  }
+}
+
 TEST(Prospect, ListsAsJoinersOnlyThoseThatNoEarlierGroupHas) {
   Bundles edges(1);
   // Slots 0 to 5 are all linked, and 6 is with the last two.
