@@ -5,7 +5,10 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/use_future.hpp>
+#include <optional>
 #include <thread>
+
+#include "system/sign_of_life.hpp"
 
 namespace comove {
 namespace {
@@ -67,6 +70,13 @@ class LinkThreads::WatchedLink final : public Link {
     sent_bytes_ += frame->size();
     link().send(std::move(frame));
   }
+  void send_if_held_up(const wire::Frame& frame, Duration period, Duration limit) override {
+    needs_thread_ = true;
+    if (thread_ == nullptr && may_move()) move_to(owner_.place_for(*this));
+    if (!away_) return;
+    if (!sign_) sign_.emplace(thread_->io, away_->make_sender(frame));
+    sign_->renew(period, limit);
+  }
   std::size_t backlog_bytes() const override { return link().backlog_bytes(); }
   std::uint64_t received_bytes() const override { return link().received_bytes(); }
   bool has_unread() const override { return link().has_unread(); }
@@ -83,6 +93,8 @@ class LinkThreads::WatchedLink final : public Link {
     bytes_per_s_ += (latest - bytes_per_s_) / kMemory;
   }
   double bytes_per_s() const { return bytes_per_s_; }
+
+  bool needs_thread() const { return needs_thread_; }
 
   /// Null while it is on the node's loop.
   Thread* thread() const { return thread_; }
@@ -114,6 +126,8 @@ class LinkThreads::WatchedLink final : public Link {
   std::unique_ptr<MovableLink> at_home_;
   std::unique_ptr<ThreadedLink> away_;
   Thread* thread_ = nullptr;
+  bool needs_thread_ = false;
+  std::optional<SignOfLife> sign_;
   std::uint64_t sent_bytes_ = 0;
   std::uint64_t measured_bytes_ = 0;
   double bytes_per_s_ = 0;
@@ -156,7 +170,7 @@ void LinkThreads::review() {
 
 /// So a link that carries much soon has a thread to itself, and the rest share few.
 LinkThreads::Thread* LinkThreads::place_for(const WatchedLink& link) {
-  if (!is_busy_) return nullptr;
+  if (!is_busy_ && !link.needs_thread()) return nullptr;
   Thread& best = least_busy_thread();
   Thread* own = link.thread();
   const bool stays = own != nullptr && own->bytes_per_s - link.bytes_per_s() <

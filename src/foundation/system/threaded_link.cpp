@@ -120,6 +120,14 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
 
   std::shared_ptr<const Link::Handlers> handlers;
 
+  // On any thread.
+
+  void slip_in(const wire::Frame& frame) {
+    asio::io_context& away = *away_;
+    if (&away != &home_)
+      go_away(away, [this, frame] { return link_ ? link_->send(frame) : void(); });
+  }
+
  private:
   using Order = std::variant<wire::Frame, Action>;
 
@@ -303,6 +311,9 @@ class FerriedLink final : public ThreadedLink {
   void set_max_frame_bytes(std::size_t bytes) override { ferry_->set_max_frame_bytes(bytes); }
   void expect_client() override { ferry_->expect_client(); }
   void move_to(asio::io_context& io) override { ferry_->move_to(io); }
+  std::function<void()> make_sender(wire::Frame frame) override {
+    return [ferry = ferry_, frame = std::move(frame)] { ferry->slip_in(frame); };
+  }
   std::string peer() const override { return peer_; }
 
  private:

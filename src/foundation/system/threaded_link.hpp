@@ -3,6 +3,7 @@
 #include <utility>
 
 #include <boost/asio/io_context.hpp>
+#include <functional>
 #include <memory>
 
 #include "runtime/link.hpp"
@@ -18,6 +19,9 @@ class ThreadedLink : public Link {
  public:
   /// Has `io` serve it from soon on. That may be the node's own loop, which then wakes nobody.
   virtual void move_to(boost::asio::io_context& io) = 0;
+
+  /// Returns what sends `frame` from any thread, unless the node's own loop serves the link.
+  virtual std::function<void()> make_sender(wire::Frame frame) = 0;
 };
 
 /// The node's loop, and what belongs to it.

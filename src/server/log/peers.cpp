@@ -182,6 +182,18 @@ void Peers::send_to_all(const wire::LogMessage& message) {
   for (const std::size_t peer : ranks_) send(peer, message);
 }
 
+void Peers::show_life(Duration period, Duration limit) {
+  static const wire::Frame sign = [] {
+    wire::Message message;
+    message.mutable_log()->set_is_held_up(true);
+    return wire::encode(message);
+  }();
+  for (const std::size_t peer : ranks_) {
+    // No message may arrive ahead of the roster.
+    if (peers_[peer].told) peers_[peer].dialer->send_if_held_up(sign, period, limit);
+  }
+}
+
 void Peers::probe() {
   wire::Message message;
   message.mutable_clock_probe()->set_sent_ns(env_.now().time_since_epoch().count());

@@ -59,6 +59,10 @@ class Peers {
   void send_to_all(const wire::LogMessage& message);
   static constexpr std::size_t kMaxBacklogBytes = 64 << 20;
 
+  /// Until the next call, the peers are told after each `period` that this replica's loop is held
+  /// up, for `limit` at most. A process that is stopped tells them nothing.
+  void show_life(Duration period, Duration limit);
+
   /// Times a round trip to each peer, on a second link in which no entries wait.
   void probe();
   /// The packets that the present such link has lost.

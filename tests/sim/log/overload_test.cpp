@@ -113,6 +113,55 @@ TEST_P(Overload, CoresThatAreAllCrowdedCostOneHandOverAtMost) {
   EXPECT_LE(moves_within(90s, work), 1);
 }
 
+TEST_P(Overload, ALeaderThatIsHeldUpByOneLongJobStays) {
+  const std::uint64_t term = cluster.status(leader).term;
+  cluster.network().conditions = {.min_delay = 1ms, .max_delay = GetParam() % 4 < 2 ? 2ms : 8ms};
+  for (int round = 0; round < 6; ++round) {
+    world.run_for(5s);
+    cluster.machine(leader).keep_busy(world.between(110ms, 800ms));
+  }
+  EXPECT_TRUE(cluster.commits(10, 2s));
+  EXPECT_EQ(cluster.status(leader).term, term);
+}
+
+TEST_P(Overload, ALeaderWhoseFollowersAreHeldUpStays) {
+  const std::uint64_t term = cluster.status(leader).term;
+  for (int round = 0; round < 6; ++round) {
+    for (std::size_t rank = 0; rank < size; ++rank) {
+      if (rank != leader) cluster.machine(rank).keep_busy(world.between(110ms, 800ms));
+    }
+    world.run_for(5s);
+  }
+  EXPECT_EQ(cluster.status(leader).term, term);
+}
+
+/// Every node of a cluster that has restarted asks every gateway for what it has missed.
+TEST_P(Overload, ARestartThatKeepsAllBusyCostsOneElection) {
+  for (std::size_t rank = 0; rank < size; ++rank) cluster.machine(rank).lose_power();
+  for (std::size_t rank = 0; rank < size; ++rank) cluster.machine(rank).reboot();
+  const std::uint64_t term = cluster.status(cluster.settle()).term;
+  for (int round = 0; round < 15; ++round) {
+    for (std::size_t rank = 0; rank < size; ++rank) {
+      world.after(world.between(0ms, 100ms),
+                  [this, rank] { cluster.machine(rank).keep_busy(world.between(50ms, 300ms)); });
+    }
+    world.run_for(400ms);
+  }
+  EXPECT_EQ(cluster.status(cluster.settle()).term, term);
+}
+
+TEST_P(Overload, ALeaderWhoseLoopIsStuckIsReplaced) {
+  cluster.machine(leader).keep_busy(1h);
+  EXPECT_EQ(moves_within(1100ms), 1);
+}
+
+TEST_P(Overload, ALeaderThatIsLostAmidALongJobIsReplacedAsSoonAsEver) {
+  cluster.machine(leader).keep_busy(500ms);
+  EXPECT_EQ(moves_within(200ms), 0);
+  cluster.machine(leader).pause(1h);
+  EXPECT_EQ(moves_within(60ms), 1);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seed, Overload, sim::seeds(4), testing::PrintToStringParamName());
 
 }  // namespace

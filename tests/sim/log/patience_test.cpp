@@ -73,8 +73,22 @@ TEST_P(Patience, GrowsWhereLeadersStallOftenAndShrinksAgain) {
 TEST_P(Patience, StallsThatBeginSuddenlyCostOneElection) {
   const std::uint64_t before = term();
   cluster.world().run_for(5s);
+  for (int round = 0; round < 100; ++round) {
+    const Duration stall = cluster.world().between(25ms, 50ms);
+    // The machines are all alike, so that a hand-over would gain nothing.
+    for (std::size_t rank = 0; rank < GetParam(); ++rank) {
+      cluster.world().after(rank * 55ms, [=, this] { cluster.machine(rank).pause(stall); });
+    }
+    cluster.world().run_for(300ms);
+  }
+  EXPECT_LE(term(), before + 1);
+}
+
+TEST_P(Patience, WorkThatBeginsSuddenlyCostsNone) {
+  const std::uint64_t before = term();
+  cluster.world().run_for(5s);
   stall_the_leader(50ms, 30s);
-  EXPECT_EQ(term(), before + 1);
+  EXPECT_EQ(term(), before);
 }
 
 TEST_P(Patience, AnOverloadedClusterKeepsItsLeaderThroughLongStalls) {

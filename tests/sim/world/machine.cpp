@@ -99,12 +99,15 @@ void Machine::pause(Duration duration) {
   const Duration from = std::max(still_until_, world_.elapsed());
   still_until_ = std::max(from, world_.elapsed() + duration);
   still_ += still_until_ - from;
-  keep_busy(duration);
+  busy_until_ = std::max(busy_until_, world_.elapsed() + duration);
 }
 
 void Machine::keep_busy(Duration duration) {
   busy_until_ = std::max(busy_until_, world_.elapsed() + duration);
+  if (duration > 0s) world_.network().note_held_up(host_);
 }
+
+bool Machine::stands_still() const { return still_until_ > world_.elapsed(); }
 
 bool Machine::is_paused() const { return busy_until_ > world_.elapsed(); }
 

@@ -58,6 +58,8 @@ class Machine final : public Env {
   void keep_busy(Duration duration);
   /// Whether either of those is going on.
   bool is_paused() const;
+  /// Whether a pause() is, which stops the other threads too.
+  bool stands_still() const;
   const std::string& last_error() const { return last_error_; }
 
   /// Runs `action` on this machine's thread when it is free, unless the program ends first.

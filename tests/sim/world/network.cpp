@@ -67,6 +67,27 @@ class Network::End : public std::enable_shared_from_this<End> {
            !network_.is_cut(peer_host, machine.host());
   }
 
+  /// What the link's thread does while the node's is held up.
+  void show_life() {
+    if (!sign.frame || std::exchange(is_showing_life_, true)) return;
+    world_.after(std::max<Duration>(sign.due - world_.elapsed(), 0s), [self = shared_from_this()] {
+      const Duration now = self->world_.elapsed();
+      self->is_showing_life_ = false;
+      if (self->closed || !self->machine.is_paused() || now >= self->sign.ends) return;
+      if (now >= self->sign.due) {
+        if (!self->machine.stands_still()) self->send(self->sign.frame);
+        self->sign.due = now + self->sign.period;
+      }
+      self->show_life();
+    });
+  }
+
+  struct Sign {
+    wire::Frame frame;
+    Duration period{};
+    Duration due{};
+    Duration ends{};
+  } sign;
   Machine& machine;
   std::size_t max_frame_bytes;
   std::string peer_host;
@@ -130,6 +151,7 @@ class Network::End : public std::enable_shared_from_this<End> {
   World& world_;
   std::deque<Packet> inbox_;
   bool pumping_ = false;
+  bool is_showing_life_ = false;
 };
 
 class Network::EndLink final : public Link {
@@ -153,6 +175,10 @@ class Network::EndLink final : public Link {
   void send(wire::Frame frame) override {
     invariant(backlog_bytes() < kMaxBacklogBytes, "no simulated sender floods a link");
     end_->send(std::move(frame));
+  }
+
+  void send_if_held_up(const wire::Frame& frame, Duration period, Duration limit) override {
+    end_->sign = {frame, period, world_.elapsed() + period, world_.elapsed() + limit};
   }
 
   std::size_t backlog_bytes() const override {
@@ -185,6 +211,12 @@ class Network::EndLink final : public Link {
 void Network::heal() {
   cuts_.clear();
   isolated_.clear();
+}
+
+void Network::note_held_up(const std::string& host) {
+  for (const auto& weak : ends_[host]) {
+    if (const auto end = weak.lock()) end->show_life();
+  }
 }
 
 void Network::reset_connections(const std::string& host) {

@@ -50,6 +50,9 @@ class Network {
   /// Breaks every connection that `host` has, as a firewall would. What was in flight is lost.
   void reset_connections(const std::string& host);
 
+  /// The host's thread is busy, so its links may have to show life for it.
+  void note_held_up(const std::string& host);
+
   Conditions conditions;
 
   /// If set, sees each message as it is about to arrive, and may change it. While it returns false

@@ -39,6 +39,12 @@ void ElectionTimer::heard(std::size_t leader, Term term, Duration patience, Term
   deadline_ = heard_at_ + patience_ + own_turn();
 }
 
+void ElectionTimer::extend(std::size_t peer, Term term) {
+  if (leader_is_gone_ || peer != last_leader_ || term != heard_term_) return;
+  heard_at_ = env_.now();
+  deadline_ = heard_at_ + patience_ + own_turn();
+}
+
 void ElectionTimer::lost(std::size_t peer) {
   if (last_leader_ == peer && !std::exchange(leader_is_gone_, true)) {
     // The others need a moment to notice too.

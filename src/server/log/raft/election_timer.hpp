@@ -28,6 +28,9 @@ class ElectionTimer {
   /// for the election timeout. `committed` is the term of the last committed entry.
   void heard(std::size_t leader, Term term, Duration patience, Term committed);
 
+  /// `peer` is alive. If it has led `term` until now, the wait for it starts again.
+  void extend(std::size_t peer, Term term);
+
   /// `peer` has resigned or closed its link. If it led, the turns start now.
   void lost(std::size_t peer);
 
@@ -59,6 +62,9 @@ class ElectionTimer {
 
   /// When this replica's turn comes, if that is too soon to be left to the ticks.
   std::optional<Instant> alarm() const;
+
+  /// The silence that the last leader is allowed.
+  Duration patience() const { return patience_; }
 
   /// How much longer than the election timeout a silence may last just now.
   Duration slack() const { return slack_.at(env_.now()); }

@@ -201,6 +201,9 @@ class Member {
   void count(std::size_t peer, const wire::LogAppended& appended);
   void count(std::size_t peer, const wire::LogVote& vote);
   void send(std::size_t peer, wire::LogMessage message);
+  /// Says that the loop has come round. If it does not again soon, the links tell the peers.
+  void show_life();
+  void bear_with(std::size_t peer);
   bool may_stand() const;
   void stand();
 
@@ -264,6 +267,9 @@ class Member {
   /// For how many of them the gate has wanted a fence.
   std::uint64_t ticks_without_fence_ = 0;
   Instant last_tick_;
+  /// How long its last pause was, for an election timeout after that.
+  Duration last_pause_{};
+  Instant resumed_at_{};
   bool can_apply_ = false;
   std::optional<Index> known_committed_;
 
