@@ -14,6 +14,8 @@
  * 9. A gate needs no leader if a majority that is past the gate has left its highest term. A
  *    replica may have left a term only in memory, so every gate takes that over from its peers.
  *    The code calls the next term a fence.
+ * 10. Without a leader, a replica takes from another only what continues its log, and acknowledges
+ *    that to nobody.
  *
  * Each name in an #ifdef breaks one of them, or the gate itself.
  *
@@ -38,6 +40,10 @@
 #ifndef LEAVING
 #define LEAVING 0
 #endif
+/* Whether it may copy a follower's entries. */
+#ifndef COPYING
+#define COPYING 0
+#endif
 #define ENTRIES (APPENDS + ELECTIONS)
 
 #define ALL 31
@@ -53,6 +59,11 @@
 #define may_follow(who, leader) true
 #else
 #define may_follow(who, leader) has(company(who), leader)
+#endif
+#ifdef ANY_LOG_IS_COPIED
+#define may_copy(who, other) true
+#else
+#define may_copy(who, other) has(history[last[other]], last[who])
 #endif
 #ifdef BOUND_COUNT_ANYBODY
 #define counted_by(leader) ALL
@@ -376,6 +387,12 @@ init {
           d_step { follow() }
         :: LEAVING && gated != 0 && term[old] >= term[self] ->
           d_step { step_down(self); term[self] = term[old]; left = left | 1 << self }
+        :: COPYING && !has(leaders, self) && !has(gated, old) && may_follow(self, old) && may_copy(self, old) ->
+          d_step {
+            left = left & ~((term_of[last[old]] > term[self]) << self);
+            term[self] = (term_of[last[old]] > term[self] -> term_of[last[old]] : term[self]);
+            last[self] = last[old]
+          }
         :: else
         fi
       :: !has(gated | leaders, self) ->

@@ -31,7 +31,7 @@ def violation(folder, model, words):
     "PLEDGERS=2",
     "APPENDS=2 REPLACED=1",
     "APPENDS=2 REPLACED=3",
-    "LEAVING",
+    "LEAVING COPYING",
 ])
 def test_no_committed_entry_is_lost(tmp_path, words):
     assert violation(tmp_path, "gate.pml", words) is None
@@ -53,6 +53,7 @@ def test_no_committed_entry_is_lost(tmp_path, words):
     ("LATE_ACK_IS_COUNTED", LOST_ENTRY),
     ("TERM_NEED_NOT_BE_LEFT", LOST_ENTRY),
     ("LEAVING_IS_NOT_PASSED_ON LEAVING", LOST_ENTRY),
+    ("ANY_LOG_IS_COPIED COPYING", LOST_ENTRY),
 ])
 def test_each_rule_is_needed(tmp_path, words, harm):
     assert harm in violation(tmp_path, "gate.pml", words)

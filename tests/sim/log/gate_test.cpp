@@ -241,19 +241,55 @@ TEST_P(GateOfFive, WaitsForTheDeadOneIfAFullDiskHasNotRejoined) {
   disk.faults = {};
 }
 
-/// A known issue, so it is expected to fail.
-TEST_P(GateOfFive, IsYetToTakeEntriesFromAFailingDiskThatCannotLead) {
-  starved = {follower(1), follower(2), follower(3)};
-  cluster.append(leader);
-  run_for(30ms);
-  cluster.disk(follower(0)).faults.syncs_fail = true;
-  cluster.machine(leader).lose_power();
-  restart_from(follower(1), cluster.disk(follower(1)).durable_image());
-  run_for(20ms);  // The entry may still be on its way.
-  starved.clear();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(opens(follower(1), 5s)), "opens");
-  cluster.disk(follower(0)).faults = {};
-  EXPECT_TRUE(opens(follower(1), 10s));
+/// Only the leader and one follower have the last entries. The leader dies, that follower's disk
+/// fails, and a third restarts.
+struct Stranded : GateOfFive {
+  void strand(int entries, const sim::DiskImage& disk) {
+    starved = {booting, follower(2), follower(3)};
+    for (int count = 0; count < entries; ++count) entry = cluster.append(leader);
+    run_for(100ms);
+    cluster.disk(failing).faults.syncs_fail = true;
+    cluster.machine(leader).lose_power();
+    restart_from(booting, disk);
+    run_for(20ms);  // The entries may still be on their way.
+    starved.clear();
+  }
+
+  void expect_the_log_to_go_on() {
+    EXPECT_TRUE(opens(booting, 5s));
+    EXPECT_TRUE(await([&] { return cluster.status(booting).applied >= entry; }));
+    cluster.load_period = 5ms;
+    EXPECT_TRUE(cluster.commits(20, 3s));
+  }
+
+  void TearDown() override {
+    cluster.disk(failing).faults = {};
+    GateOfFive::TearDown();
+  }
+
+  const std::size_t failing = follower(0);
+  const std::size_t booting = follower(1);
+};
+
+TEST_P(Stranded, EntriesAreTakenFromAFailingDiskThatCannotLead) {
+  strand(1, cluster.disk(booting).durable_image());
+  expect_the_log_to_go_on();
+}
+
+TEST_P(Stranded, AlsoIfTheyAreManyAndTheDiskThatRestartsIsEmpty) {
+  cluster.entry_padding = 200 << 10;
+  strand(GetParam() == 1 ? 70 : 5, {});
+  cluster.entry_padding = 0;
+  expect_the_log_to_go_on();
+}
+
+TEST_P(Stranded, ButNoneThatDoNotContinueTheLog) {
+  cluster.tamper = [inner = cluster.tamper](std::size_t from, std::size_t to, Message& m) {
+    if (m.has_tail()) m.mutable_tail()->mutable_previous()->set_term(kOrigin.term);
+    return inner(from, to, m);
+  };
+  strand(1, {});
+  EXPECT_FALSE(opens(booting, 5s));
 }
 
 /// The leader counts on an entry that one follower has lost, and stands still. The other three
@@ -318,6 +354,7 @@ TEST_P(FencedSabotage, AnEntryIsLostIfThePeersOnlySayThatTheyHaveLeftTheTerm) {
   EXPECT_THAT(cluster.violation(), testing::HasSubstr("disks"));
 }
 
+INSTANTIATE_TEST_SUITE_P(Seeds, Stranded, testing::Range(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, Fenced, testing::Range(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, FencedSabotage, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, GateOfThree, testing::Range(1, 9));

@@ -91,18 +91,19 @@ void Core::start() {
   raft_->last_stored = store_.stored().index;  // libraft takes all that it starts with for stored.
 }
 
+void Core::start_again() {
+  raft_close(raft_.get(), nullptr);
+  raft_ = std::make_unique<raft>();
+  start();
+}
+
 /// A candidate may know of our vote before we do, and libraft would deny it. The caller sees that
 /// a replica without a vote does not stand.
 Voters Core::counted_voters() const { return store_.members().voters().set(config_.rank); }
 
 void Core::follow_voters() {
   if (voters_ == counted_voters()) return;
-  if (is_leader() || is_candidate()) {
-    // libraft has no other way to step down within a term.
-    raft_close(raft_.get(), nullptr);
-    raft_ = std::make_unique<raft>();
-    return start();
-  }
+  if (is_leader() || is_candidate()) return start_again();
   voters_ = counted_voters();
   raft_configuration_close(&raft_->configuration);
   raft_->configuration = make_configuration(voters_);
@@ -269,6 +270,13 @@ void Core::receive(std::size_t peer, const wire::LogInvitation& invitation) {
                          .last_log_index = invitation.last().index(),
                          .last_log_term = invitation.last().term()};
   send_all(deliver(peer, message));
+}
+
+void Core::extend(wire::LogAppend& tail) {
+  invariant(!is_leader() && from_wire(tail.previous()) == store_.last(), "a tail continues a log");
+  advance_to(tail.term());
+  for (wire::LogEntry& entry : *tail.mutable_entries()) store_.put(share(std::move(entry)));
+  start_again();
 }
 
 void Core::advance_to(Term term) {

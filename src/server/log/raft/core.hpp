@@ -53,6 +53,9 @@ class Core {
   void receive(std::size_t peer, const wire::LogVote& vote);
   void receive(std::size_t peer, const wire::LogInvitation& invitation);
 
+  /// Adds entries that follow the last one and come from no leader. The replica becomes a follower.
+  void extend(wire::LogAppend& tail);
+
   /// Moves on to `term` with no vote in it, unless this replica has got that far.
   void advance_to(Term term);
 
@@ -79,6 +82,8 @@ class Core {
 
  private:
   void start();
+  /// libraft has no other way to step down within a term, or to take entries without a leader.
+  void start_again();
   Voters counted_voters() const;
   bool is_too_new(std::size_t peer, Index acknowledged) const;
   Index submit(wire::LogEntry entry, raft_entry& submitted);

@@ -25,6 +25,7 @@
 #include "log/raft/slowness.hpp"
 #include "log/raft/sorter.hpp"
 #include "log/raft/spacing.hpp"
+#include "log/raft/tail_copier.hpp"
 #include "log/raft/usher.hpp"
 #include "log/raft/vetting.hpp"
 
@@ -204,6 +205,8 @@ class Member {
   /// Says that the loop has come round. If it does not again soon, the links tell the peers.
   void show_life();
   void bear_with(std::size_t peer);
+  /// Whether the peer has entries that this replica should copy, since it cannot lead with them.
+  bool is_stranded(std::size_t peer) const;
   bool may_stand() const;
   void stand();
 
@@ -253,6 +256,7 @@ class Member {
   std::deque<std::pair<std::size_t, wire::LogMessage>> held_;
 
   Sorter sorter_{store_, std::bind_front(&Member::take, this)};
+  TailCopier tail_copier_{store_, reader_, peers_};
   ElectionTimer timer_;
   /// The leader's present silence has been put down once to a pause of our own.
   bool excused_ = false;
