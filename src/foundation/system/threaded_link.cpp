@@ -123,6 +123,7 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   // On any thread.
 
   void slip_in(const wire::Frame& frame) {
+    const std::scoped_lock lock{mutex_};
     asio::io_context& away = *away_;
     if (&away != &home_)
       go_away(away, [this, frame] { return link_ ? link_->send(frame) : void(); });

@@ -188,10 +188,7 @@ void Peers::show_life(Duration period, Duration limit) {
     message.mutable_log()->set_is_held_up(true);
     return wire::encode(message);
   }();
-  for (const std::size_t peer : ranks_) {
-    // No message may arrive ahead of the roster.
-    if (peers_[peer].told) peers_[peer].dialer->send_if_held_up(sign, period, limit);
-  }
+  for (const std::size_t peer : ranks_) peers_[peer].dialer->send_if_held_up(sign, period, limit);
 }
 
 void Peers::probe() {

@@ -156,6 +156,7 @@ TEST_P(Overload, ALeaderWhoseLoopIsStuckIsReplaced) {
 }
 
 TEST_P(Overload, ALeaderThatIsLostAmidALongJobIsReplacedAsSoonAsEver) {
+  world.run_for(Config{}.trial);
   cluster.machine(leader).keep_busy(500ms);
   EXPECT_EQ(moves_within(200ms), 0);
   cluster.machine(leader).pause(1h);

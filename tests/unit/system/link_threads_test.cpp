@@ -100,6 +100,29 @@ TEST_P(LinkThreadsTest, AQuietNodeKeepsItsLinksOnItsLoop) {
   EXPECT_EQ(figures.values.at("threaded_links"), 0);
 }
 
+TEST_P(LinkThreadsTest, ALinkThatMustShowLifeMovesAllTheSame) {
+  connect(1e6);
+  run_until([&] {
+    client.link->send_if_held_up(wire::encode(numbered(1)), 1h, 2h);
+    return figures.values["threaded_links"] == 1;
+  });
+  EXPECT_EQ(server.heard, 1);
+}
+
+TEST_P(LinkThreadsTest, ALinkShowsLifeWhileTheLoopIsHeldUp) {
+  connect_and_move();
+  int signs = 0;
+  server.link->set_handlers({[&](wire::Message&) { ++signs; }, {}});
+  const wire::Frame sign = wire::encode(numbered(0));
+  // The first calls may come before the link has arrived on its thread.
+  const Handle renewer = env.every(5ms, [&] { client.link->send_if_held_up(sign, 1ms, 1h); });
+  run_until([&] { return signs > 0; });
+  const std::uint64_t enough = server.link->received_bytes() + 100 * sign->size();
+  const Instant give_up = env.now() + 60s;
+  while (server.link->received_bytes() < enough && env.now() < give_up) std::this_thread::yield();
+  EXPECT_GE(server.link->received_bytes(), enough);
+}
+
 TEST_P(LinkThreadsTest, BusyLinksMoveInTheMiddleOfTheirFramesAndLoseNothing) {
   connect(1e5);
   Random random{1};

@@ -13,8 +13,6 @@ constexpr Duration kPeakPeriod = 1s;
 constexpr Duration kMemory = 30s;
 /// Gaps that come within this time of each other may have one passing cause, such as a backfill.
 constexpr Duration kEpisode = 4s;
-/// A live feed makes an entry at least every second, which keeps the log from counting as idle.
-constexpr Duration kIdleAfter = 2500ms;
 /// An idle leader withdraws its short patience, and beats for this much longer.
 constexpr Duration kWindDown = 500ms;
 /// Gaps that were learnt under a light load say nothing of one that is this many times heavier,

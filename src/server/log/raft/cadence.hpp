@@ -17,6 +17,9 @@ namespace comove::log {
 /// leader measures. One follower with a bad link therefore changes nobody's patience.
 class Cadence {
  public:
+  /// A live feed makes an entry at least every second, which keeps the log from counting as idle.
+  static constexpr Duration kIdleAfter = 2500ms;
+
   Cadence(Env& env, const Config& config) : env_(env), config_(config) {}
 
   Duration beat_period() const { return config_.election_timeout / 30; }

@@ -11,8 +11,8 @@ constexpr int kReviewsToLive = 5;
 constexpr Duration kReadingLife = 2s;
 /// A new link has too few probes for a share, so it counts as having had this many.
 constexpr double kLeastProbes = 300;
-/// A loop that runs or waits to run for this share of the time has fallen behind its input.
-constexpr double kFullLoop = 0.85;
+/// A thread waits for this share of its running time even on a free machine, to be woken.
+constexpr double kOrdinaryWaiting = 0.1;
 /// A leader that has really failed is still replaced before a result is late.
 constexpr Duration kMostReluctance = 600ms;
 
@@ -66,6 +66,8 @@ void Checkup::hear_probe(std::size_t peer, const wire::ClockProbe& answer) {
   way.reading = {now, trip, least > Duration{} ? least : std::min(least + trip, Duration{})};
 }
 
+void Checkup::note_held_up(std::size_t peer) { ways_[peer].reviews_to_live = kReviewsToLive; }
+
 void Checkup::review() {
   if (const auto sync = std::exchange(quickest_sync_, std::nullopt)) syncs_s_.add(*sync / 1.0s);
   const Env::ThreadTime earlier = std::exchange(noted_thread_time_, env_.thread_time());
@@ -88,7 +90,7 @@ void Checkup::review() {
     (at_worst_.*each.set_figure)(std::max((best + worst) / 2, each.of(usual)));
   }
   at_best_.set_still(std::clamp(usual.still(), at_best_.still() * 2 / 3, at_best_.still()));
-  // A follower's loop is seldom full, but it would be if it led.
+  // A follower's loop has time to spare, which it would not have if it led.
   at_worst_.set_still(std::max(kept_from_running({2s}), kept_from_running({kVitalsSpan})));
 
   const double lost = std::min(kept_from_running({1s}), kept_from_running({2s, 1s}));
@@ -121,14 +123,15 @@ float Checkup::majority_loss() const {
 }
 
 float Checkup::kept_from_running(Trail::Span span) const {
-  return std::max(stillness_.share(span), static_cast<float>(share(waiting_s_, span)));
+  const double waiting = share(waiting_s_, span) - kOrdinaryWaiting * share(running_s_, span);
+  return std::max(stillness_.share(span), static_cast<float>(waiting));
 }
 
 wire::Vitals Checkup::vitals(Trail::Span span) const {
   wire::Vitals vitals;
-  // The busiest loop waits the most, so that counts only where it keeps the loop from keeping up.
-  const bool is_full = share(running_s_, span) + share(waiting_s_, span) >= kFullLoop;
-  vitals.set_still(is_full ? kept_from_running(span) : stillness_.share(span));
+  // The busiest loop waits the most, so that counts only if it leaves less time than it takes.
+  const bool is_short = share(running_s_, span) + 2 * share(waiting_s_, span) >= 1;
+  vitals.set_still(is_short ? kept_from_running(span) : stillness_.share(span));
   vitals.set_sync_s(static_cast<float>(syncs_s_.mean(span)));
   vitals.set_loss(loss_);
   vitals.set_absences(static_cast<float>(presence_.absences.sum({kAbsenceSpan})));

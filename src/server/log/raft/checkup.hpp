@@ -23,6 +23,8 @@ class Checkup {
 
   void note_sync(Duration taken);
   void hear_probe(std::size_t peer, const wire::ClockProbe& answer);
+  /// The peer answers no probes just now, but is not absent.
+  void note_held_up(std::size_t peer);
 
   /// What it has been in both of the last two seconds. A leader is judged by this. Stalls count for
   /// a third less until they have lasted.

@@ -63,9 +63,6 @@ class ElectionTimer {
   /// When this replica's turn comes, if that is too soon to be left to the ticks.
   std::optional<Instant> alarm() const;
 
-  /// The silence that the last leader is allowed.
-  Duration patience() const { return patience_; }
-
   /// How much longer than the election timeout a silence may last just now.
   Duration slack() const { return slack_.at(env_.now()); }
 

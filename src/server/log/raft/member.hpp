@@ -274,6 +274,8 @@ class Member {
   /// How long its last pause was, for an election timeout after that.
   Duration last_pause_{};
   Instant resumed_at_{};
+  /// When a leader last sent it entries.
+  Instant fed_at_{};
   bool can_apply_ = false;
   std::optional<Index> known_committed_;
 

@@ -26,7 +26,7 @@ PeerHealth::PeerHealth(Env& env, const Config& config, const Membership& members
 void PeerHealth::hear(std::size_t peer, const wire::LogAnswer& answer) {
   Peer& from = peers_[peer];
   from.answer = answer;
-  from.misses_us = false;
+  from.misses_us = from.is_held_up = false;
   if (answer.sent_ns() == 0) return;
   from.heard_at = env_.now();
   const Instant sent = std::clamp(Instant(Duration(answer.sent_ns())), env_.now() - 1h, env_.now());
@@ -80,17 +80,26 @@ bool PeerHealth::has_been_out_of_touch(std::size_t peer, Duration length) const 
   return env_.now() - asked_at >= config_.election_timeout * kSilentTimeouts + length;
 }
 
+/// Polls go out more often than this, so a longer wait means that an answer is being held up.
+Duration PeerHealth::overdue(const Peer& peer) const {
+  return env_.now() - *peer.heard_at - config_.election_timeout * 3 / 2;
+}
+
+Duration PeerHealth::round_trip_of(std::size_t peer) const {
+  if (recent(peer) == nullptr || last(peer).round_trip_ns() <= 0) return Duration::max();
+  const Peer& from = peers_[peer];
+  return std::max(Duration(from.answer.round_trip_ns()), from.is_held_up ? overdue(from) : 0s);
+}
+
 Duration PeerHealth::majority_round_trip(Case which) const {
   std::vector<Duration> times{Duration{}};
   for (std::size_t peer = 0; peer < peers_.size(); ++peer) {
     if (recent(peer) == nullptr || !members_.votes(peer)) continue;
-    // Polls go out more often than this, so a longer wait means that an answer is being held up.
     const Peer& from = peers_[peer];
-    const Duration overdue =
-        env_.now() - *from.heard_at + from.round_trips.back() - config_.election_timeout * 3 / 2;
+    const Duration awaited = overdue(from) + from.round_trips.back();
     const auto [best, worst] = std::ranges::minmax(from.round_trips);
-    times.push_back(which == Case::kBest ? without_queueing(from, std::max(best, overdue))
-                                         : std::max(worst, overdue));
+    times.push_back(which == Case::kBest ? without_queueing(from, std::max(best, awaited))
+                                         : std::max(worst, awaited));
   }
   std::ranges::sort(times);
   const std::size_t half = members_.voters().count() / 2;

@@ -22,6 +22,8 @@ class PeerHealth {
   void hear(std::size_t peer, const wire::LogPoll& poll);
   /// Any message has come from the peer.
   void note_life(std::size_t peer) { peers_[peer].alive_at = env_.now(); }
+  /// The peer says that its loop is held up.
+  void note_held_up(std::size_t peer) { peers_[peer].is_held_up = true; }
   void hear_probe(std::size_t peer, Instant sent);
   /// Probes count if they were sent since then.
   Instant oldest_probe() const;
@@ -44,6 +46,8 @@ class PeerHealth {
   /// and a busy thread both show here. Zero if unknown.
   Duration round_trip() const { return majority_round_trip(Case::kWorst); }
   Duration round_trip_at_best() const { return majority_round_trip(Case::kBest); }
+  /// What the peer says of its own, at worst, or for how long it has been held up since.
+  Duration round_trip_of(std::size_t peer) const;
 
   /// The round trip to the farthest voter that answers, at its best. An election may need that one.
   Duration farthest() const;
@@ -65,11 +69,14 @@ class PeerHealth {
     std::optional<Instant> heard_at;
     std::optional<Instant> alive_at;
     bool misses_us = false;
+    /// Since its last answer.
+    bool is_held_up = false;
     wire::LogAnswer answer;
     std::deque<Duration> round_trips;
     std::deque<Probe> probes;
   };
 
+  Duration overdue(const Peer& peer) const;
   Duration without_queueing(const Peer& peer, Duration round_trip) const;
   Duration majority_round_trip(Case which) const;
 

@@ -58,17 +58,13 @@ Duration Slowness::own_at_worst() const {
 }
 
 Duration Slowness::of(std::size_t peer) const {
-  const wire::LogAnswer* answer = health_.recent(peer);
-  if (answer == nullptr || answer->round_trip_ns() <= 0) return Duration::max();
-  return slowness(answer->vitals(), Duration(answer->round_trip_ns()));
+  return slowness(health_.last(peer).vitals(), health_.round_trip_of(peer));
 }
 
 bool Slowness::is_still_slow(std::size_t peer) const {
-  const wire::LogAnswer* answer = health_.recent(peer);
   // Its vitals are given at their worst, and so remember the time when it led.
-  return answer == nullptr ||
-         is_far_slower(answer->is_ailing() ? of(peer) : Duration(answer->round_trip_ns()),
-                       own_at_worst());
+  const bool ails = health_.last(peer).is_ailing();
+  return is_far_slower(ails ? of(peer) : health_.round_trip_of(peer), own_at_worst());
 }
 
 std::string Slowness::complaints() const {

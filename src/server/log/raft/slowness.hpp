@@ -31,7 +31,7 @@ class Slowness {
   Duration own() const;
   /// As the others see it.
   Duration own_at_worst() const;
-  /// Duration::max() if the peer is silent, or does not know.
+  /// It is an hour or more if the peer is silent, or does not know.
   Duration of(std::size_t peer) const;
   /// Whether the peer is silent, or at its best still far slower than this replica.
   bool is_still_slow(std::size_t peer) const;
