@@ -138,8 +138,7 @@ void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacke
     case wire::Record::kCatalog: {
       wire::CatalogChange change;
       invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
-      catalog_update_ = catalog_.apply(change, sealed_);
-      return lists_.add(catalog_update_, catalog_);
+      return apply_decided(record, catalog_.effect_of(std::move(change), sealed_));
     }
     case wire::Record::kLists:
       return lists_.add_batch(record.lists());
@@ -167,6 +166,15 @@ void Ledger::start_run(const wire::RunRecord& record) {
   ++run_serial_;
 }
 
+void Ledger::apply_decided(const wire::Record& record, Catalog::Effect effect) {
+  invariant(effect.outcome().sealed() == count(sealed_),
+            "a change follows the same seal everywhere");
+  format_ = std::max(format_, record.format());
+  catalog_.take(effect);
+  catalog_update_ = std::move(effect);
+  lists_.add(catalog_update_, catalog_);
+}
+
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
                         UnixNanos sealed_at, std::uint32_t slot_limit, wire::Trail* trail,
                         bool in_turn) {
@@ -175,7 +183,7 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   sealed_ = version;
   step.set_in_turn(in_turn);
   if (format_ >= wire::kFormat8) {
-    clock_.stamp(step, book().listings().count_quoted(version, step.settings()));
+    clock_.stamp(step, book().count_quoted());
   } else if (format_ >= 7) {
     clock_.stamp(step);
   }
