@@ -82,7 +82,7 @@ TEST_P(Overload, LinksThatAreFullForGoodCostOneHandOver) {
   limit_links(0.2e6);
   offer(0.3e6);
   cluster.max_pending_bytes = 20 << 10;
-  EXPECT_EQ(moves_within(150s), 1);
+  EXPECT_EQ(moves_within(70s), 1);
 }
 
 TEST_P(Overload, ALeaderWhoseOwnLinkBecomesTooThinHandsOver) {
@@ -91,6 +91,15 @@ TEST_P(Overload, ALeaderWhoseOwnLinkBecomesTooThinHandsOver) {
   limit_link(leader, 0.6e6);
   EXPECT_EQ(moves_within(3s), 1);
   EXPECT_EQ(moves_within(5s), 0);
+}
+
+TEST_P(Overload, ALeaderThatBecomesDistantSoonAfterTheMarketOpensHandsOver) {
+  offer(2e6);
+  cluster.max_pending_bytes = 1 << 20;
+  EXPECT_EQ(moves_within(3s), 0);
+  Duration& delay = cluster.network().conditions.extra_delay[LogCluster::host(leader)];
+  // A sudden step would be a silence, and bring an election.
+  EXPECT_EQ(moves_within(2s, [&] { delay = std::min<Duration>(delay + 2ms, 60ms); }), 1);
 }
 
 TEST_P(Overload, ALeaderThatLosesMuchOfItsCoreHandsOverOnceItCannotKeepUp) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <utility>
 
 namespace comove::log {
@@ -10,8 +11,9 @@ namespace {
 /// What a symptom adds when it is at its bound, and the least that a hand-over must gain.
 constexpr Duration kPenalty = 25ms;
 
-/// A log that grows half as fast again as over this time is in a *surge*, such as a backfill or a
-/// catch-up. That fills the links of any leader, and shows that this one has not become slower.
+/// A log is in a *surge*, such as a backfill or a catch-up, while it grows half as fast again as
+/// over this time, and as when it last met no queue. That fills the links of any leader, and shows
+/// that this one has not become slower.
 constexpr Duration kUsualSpan = 60s;
 /// Less fills no link.
 constexpr double kLeastSurgeBytesPerS = 1e6;
@@ -43,7 +45,9 @@ Slowness::Slowness(Env& env, const PeerHealth& health, const Checkup& checkup)
 
 void Slowness::review() {
   growth_.add(static_cast<double>(std::exchange(bytes_, 0)));
-  const double usual = growth_.sum({kUsualSpan}) / (kUsualSpan / 1.0s);
+  if (health_.round_trip() < kPenalty) unqueued_bytes_per_s_ = growth_.sum({2s, 1s});
+  const double mean = growth_.sum({kUsualSpan}) / (kUsualSpan / 1.0s);
+  const double usual = std::max(mean, unqueued_bytes_per_s_);
   if (growth_.sum({1s}) > std::max(1.5 * usual, kLeastSurgeBytesPerS)) distrust_round_trips();
 }
 

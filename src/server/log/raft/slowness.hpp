@@ -49,6 +49,7 @@ class Slowness {
   /// Since the last review.
   std::size_t bytes_ = 0;
   Trail growth_;
+  double unqueued_bytes_per_s_ = 0;
   Instant distrusted_at_;
   Handle timer_;
 };
