@@ -29,7 +29,7 @@ To bring the rule into more random runs, a patched build asked for a fence at on
 **What still waits,** for room or for the fifth gateway:
 
 - The failing disk has entries that the three sound ones lack. They may have been committed with the dead gateway and the booted one, and only a leader sends entries.
-  `GateOfFive.IsYetToTakeEntriesFromAFailingDiskThatCannotLead` is expected to fail. Two ways were weighed, and neither was built.
+  [That was fixed later](longest-log-on-a-failing-disk.md). Two ways were weighed at first, and neither was built.
   The booted one could copy them without a leader, as `gate.pml` already allows, but that needs a new message and a way to overwrite a log outside Raft.
   Or the failing one could lead on three stored votes without its own, but then every full disk would stand for election.
 - A change of membership is half made.
