@@ -57,6 +57,9 @@ class PriceTable {
   const SymbolTable& symbols() const { return symbols_; }
 
   const Listings& listings() const { return listings_; }
+  /// How many instruments have a price from the last 300 steps, or `max_gap` if that is more. Those
+  /// that are forgotten count too, so this depends on no window and no reach.
+  std::uint32_t count_quoted() const;
   const Universe& universe() const { return universe_; }
   const MarketHours& hours() const { return hours_; }
 
@@ -137,7 +140,7 @@ class PriceTable {
                   std::uint32_t format);
   /// Of the symbol's last sealed price, listed or forgotten.
   std::int64_t price_time_ns(std::string_view symbol) const;
-  std::vector<Tick> take_ticks(Version version);
+  Listings::Changes take_ticks(Version version);
   void write_gaps(wire::Step& step, std::span<const Listings::Resumption> resumed);
   void write_quiet_turns(wire::Step& step, std::span<const Listings::Resumption> resumed) const;
   wire::Step begin_step(Version version) const;

@@ -120,6 +120,15 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
 
   std::shared_ptr<const Link::Handlers> handlers;
 
+  // On any thread.
+
+  void slip_in(const wire::Frame& frame) {
+    const std::scoped_lock lock{mutex_};
+    asio::io_context& away = *away_;
+    if (&away != &home_)
+      go_away(away, [this, frame] { return link_ ? link_->send(frame) : void(); });
+  }
+
  private:
   using Order = std::variant<wire::Frame, Action>;
 
@@ -128,10 +137,13 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   }
 
   /// `action` is dropped if the link leaves `away` first. Its arrival does all that is left to do.
-  void go_away(asio::io_context& away, auto action) {
-    asio::post(away, [self = shared_from_this(), &away, action = std::move(action)] {
+  auto while_at(asio::io_context& away, auto action) {
+    return [self = shared_from_this(), &away, action = std::move(action)] {
       if (self->away_ == &away) action();
-    });
+    };
+  }
+  void go_away(asio::io_context& away, auto action) {
+    asio::post(away, while_at(away, std::move(action)));
   }
 
   /// The link's thread carries these out in turn.
@@ -143,10 +155,7 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
     const bool is_first = orders_.size() == 1;
     lock.unlock();
     if (&away == &home_) return obey();
-    if (is_first) {
-      pacer_.wake_soon(
-          [self = shared_from_this(), this, &away] { go_away(away, [this] { obey(); }); });
-    }
+    if (is_first) pacer_.post(away, while_at(away, [this] { obey(); }));
     pacer_.review();
   }
 
@@ -303,6 +312,9 @@ class FerriedLink final : public ThreadedLink {
   void set_max_frame_bytes(std::size_t bytes) override { ferry_->set_max_frame_bytes(bytes); }
   void expect_client() override { ferry_->expect_client(); }
   void move_to(asio::io_context& io) override { ferry_->move_to(io); }
+  std::function<void()> make_sender(wire::Frame frame) override {
+    return [ferry = ferry_, frame = std::move(frame)] { ferry->slip_in(frame); };
+  }
   std::string peer() const override { return peer_; }
 
  private:

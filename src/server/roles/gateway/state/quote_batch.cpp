@@ -15,6 +15,8 @@ namespace {
 
 /// One of so many quotes is nearly always usable.
 constexpr std::size_t kLastQuotes = 8;
+/// A whole batch of shorter ones adds up to a Duration.
+constexpr std::uint64_t kShortDelta = (std::uint64_t{1} << 63) / kMaxBatchQuotes;
 
 }  // namespace
 
@@ -25,7 +27,9 @@ struct QuoteBatch::Contents {
   absl::InlinedVector<Quote, kLastQuotes> last;
 
   std::once_flag decoded;
-  std::optional<wire::QuoteColumns> columns;  ///< Until then.
+  /// These two, until then.
+  std::optional<wire::QuoteColumns> columns;
+  std::shared_ptr<const std::vector<std::uint32_t>> numbers;
   std::vector<Quote> quotes;
 };
 
@@ -40,7 +44,8 @@ QuoteBatch::QuoteBatch(std::vector<Quote> quotes) {
   contents_->quotes = std::move(quotes);
 }
 
-QuoteBatch::QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times)
+QuoteBatch::QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times,
+                       std::shared_ptr<const std::vector<std::uint32_t>> numbers)
     : contents_(std::make_shared<Contents>()) {
   contents_->size = columns.symbol_size();
   contents_->times = times;
@@ -51,6 +56,7 @@ QuoteBatch::QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times)
     time = to_time(quote_units::wrapping_subtract(count(time), columns.time_delta(i)));
   }
   contents_->columns = std::move(columns);
+  contents_->numbers = std::move(numbers);
 }
 
 QuoteBatch QuoteBatch::unpack(std::string_view packed) {
@@ -60,8 +66,24 @@ QuoteBatch QuoteBatch::unpack(std::string_view packed) {
 }
 
 BatchTimes QuoteBatch::times_of(const wire::QuoteColumns& columns) {
-  BatchTimes times(to_time(columns.time_delta(0)));
-  for (const std::int64_t delta : columns.time_delta() | std::views::drop(1)) {
+  const UnixNanos first = to_time(columns.time_delta(0));
+  const std::span deltas =
+      std::span(columns.time_delta().data(), columns.time_delta_size()).subspan(1);
+  std::uint64_t sum = 0;
+  std::uint64_t all_bits = 0;
+#pragma GCC unroll 8
+  for (const std::uint64_t delta : deltas) {
+    sum += delta;
+    all_bits |= delta;
+  }
+  BatchTimes times(first);
+  // Most batches are in order, and nothing wraps around.
+  if (all_bits < kShortDelta && first < UnixNanos::max() - Duration(sum)) {
+    times.last = times.newest = first + Duration(sum);
+    times.longest_jump = Duration(all_bits);
+    return BatchTimes(times);
+  }
+  for (const std::int64_t delta : deltas) {
     times.add(to_time(quote_units::wrapping_add(count(times.last), delta)));
   }
   // Were `times` itself returned, it would stay in memory throughout, in case it overlaps a delta.
@@ -76,7 +98,11 @@ std::span<const Quote> QuoteBatch::quotes() const {
   if (empty()) return {};
   Contents& all = *contents_;
   std::call_once(all.decoded, [&all] {
-    if (all.columns) from_columns(*all.columns, kMaxSymbols, all.quotes);
+    if (!all.columns) return;
+    if (const auto numbers = std::exchange(all.numbers, nullptr)) {
+      for (std::uint32_t& symbol : *all.columns->mutable_symbol()) symbol = (*numbers)[symbol];
+    }
+    from_columns(*all.columns, kMaxSymbols, all.quotes);
     all.columns.reset();
   });
   return all.quotes;

@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/quote.hpp"
-#include "comove/feed.pb.h"
+#include "comove/record.pb.h"
 
 namespace comove {
 
@@ -33,7 +33,7 @@ struct BatchTimes {
   UnixNanos last;
   UnixNanos oldest;
   UnixNanos newest;
-  /// The furthest that a quote is ahead of all those before it.
+  /// No quote is further than this ahead of all those before it.
   Duration longest_jump{};
 };
 
@@ -45,8 +45,9 @@ class QuoteBatch {
   QuoteBatch() = default;
   QuoteBatch(std::vector<Quote> quotes);  // NOLINT(google-explicit-constructor)
   /// Leaves the decoding to the thread that first asks for the quotes. The columns must be valid,
-  /// and not empty, and `times` must be those of times_of().
-  QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times);
+  /// and not empty, and `times` must be those of times_of(). Any `numbers` replace their symbols.
+  QuoteBatch(wire::QuoteColumns columns, const BatchTimes& times,
+             std::shared_ptr<const std::vector<std::uint32_t>> numbers = {});
 
   /// Throws as unpack_quotes() does.
   static QuoteBatch unpack(std::string_view packed);
@@ -65,6 +66,12 @@ class QuoteBatch {
  private:
   struct Contents;
   std::shared_ptr<Contents> contents_;
+};
+
+/// A record of quotes that need not be parsed again when it is committed.
+struct UnpackedRecord {
+  wire::Record record;  ///< Without `packed`.
+  QuoteBatch quotes;
 };
 
 }  // namespace comove
