@@ -40,6 +40,7 @@ struct SystemEnv::Parts {
   Metrics discarded_metrics;
   Metrics* metrics = &discarded_metrics;
   Pacer pacer;
+  SharedTurn shared_turn{io};
   // After `io`, to which their threads post.
   std::unique_ptr<HandshakeQueue> handshakes;
   std::optional<LinkThreads> link_threads;
@@ -100,7 +101,8 @@ Handle SystemEnv::on_interrupt(std::function<void()> callback) {
 }
 
 void SystemEnv::use_link_threads(double busy_bytes_per_s) {
-  parts_->link_threads.emplace(*this, Home{io(), metrics(), parts_->pacer}, busy_bytes_per_s);
+  parts_->link_threads.emplace(*this, Home{io(), metrics(), parts_->pacer, parts_->shared_turn},
+                               busy_bytes_per_s);
 }
 
 void SystemEnv::pace(std::function<Duration()> calm) { parts_->pacer.set_calm(std::move(calm)); }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/error.hpp"
+#include "system/steady_now.hpp"
 
 namespace comove {
 namespace {
@@ -44,6 +45,7 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   Ferry(std::unique_ptr<MovableLink> link, const Home& home, asio::io_context& away)
       : home_(home.io),
         pacer_(home.pacer),
+        shared_turn_(home.shared_turn),
         metrics_(home.metrics),
         counters_(*link),
         counted_bytes_(link->received_bytes()),
@@ -150,13 +152,18 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
     pacer_.review();
   }
 
-  void deliver() {
-    const Instant turn_ends = std::chrono::steady_clock::now() + kClientTurn;
+  /// The results of list views come from many judges at once, so those take a shared turn.
+  void deliver(std::optional<Instant> shared_turn_ends = {}) {
+    const Instant turn_ends = shared_turn_ends.value_or(steady_now() + kClientTurn);
     try {
-      while (is_open_ && !paused_) {
+      for (bool is_first = true; is_open_ && !paused_; is_first = false) {
         if (taken_.messages.empty() && !taken_.end) take_news();
         if (taken_.messages.empty()) return taken_.end ? close(*taken_.end) : void();
-        if (std::chrono::steady_clock::now() > turn_ends) return deliver_later();
+        static const bool shares = !getenv("NOSHARE");  // TRIAL
+        const bool is_bulk = shares && taken_.messages.front().has_lists();
+        if ((is_bulk && !shared_turn_ends) || (!is_first && steady_now() > turn_ends)) {
+          return deliver_later(is_bulk);
+        }
         wire::Message message = std::move(taken_.messages.front());
         taken_.messages.pop_front();
         metrics_.add("received_messages", 1);
@@ -171,12 +178,13 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   }
 
   /// One turn waits at a time, or a busy link would take ever more of them.
-  void deliver_later() {
+  void deliver_later(bool is_bulk) {
     if (std::exchange(has_turn_, true)) return;
-    go_home([this] {
-      has_turn_ = false;
-      deliver();
-    });
+    const auto go_on = [self = shared_from_this()](std::optional<Instant> ends = {}) {
+      self->has_turn_ = false;
+      self->deliver(ends);
+    };
+    is_bulk ? shared_turn_.join(go_on) : asio::post(home_, go_on);
   }
 
   void take_news() {
@@ -255,6 +263,7 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   Pacer& pacer_;
 
   // Home's.
+  SharedTurn& shared_turn_;
   Metrics& metrics_;
   const Link& counters_;  ///< The link, for its counts of bytes. It lasts while `is_open_`.
   std::uint64_t counted_bytes_;

@@ -8,6 +8,7 @@
 #include "runtime/link.hpp"
 #include "runtime/metrics.hpp"
 #include "system/pacer.hpp"
+#include "system/shared_turn.hpp"
 #include "system/tcp_link.hpp"
 
 namespace comove {
@@ -25,6 +26,7 @@ struct Home {
   boost::asio::io_context& io;
   Metrics& metrics;
   Pacer& pacer;
+  SharedTurn& shared_turn;
 };
 
 /// Takes a link that has just moved to the loop `away`.
