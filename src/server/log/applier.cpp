@@ -9,11 +9,14 @@ namespace comove::log {
 namespace {
 
 constexpr std::size_t kSliceBytes = 256 << 10;
+/// Entries that are to be stored, passed on or acknowledged wait meanwhile.
+constexpr Duration kSliceTime = 1ms;
 
 }  // namespace
 
-Applier::Applier(Store& store, Reader& reader, Listener& listener, std::function<void()> wake)
-    : store_(store), reader_(reader), listener_(listener), wake_(std::move(wake)) {}
+Applier::Applier(Env& env, Store& store, Reader& reader, Listener& listener,
+                 std::function<void()> wake)
+    : env_(env), store_(store), reader_(reader), listener_(listener), wake_(std::move(wake)) {}
 
 void Applier::pump() {
   if (const auto checkpoint = store_.checkpoints().latest(); checkpoint->index() > applied_) {
@@ -29,8 +32,10 @@ void Applier::pump() {
   const Selection slice{applied_ + 1, store_.committed(), kSliceBytes};
   if (applied_ >= store_.cache_base()) {
     const Found found = reader_.select_cached(slice);
-    apply(found.entries);
-    return found.more ? wake_() : void();
+    static const Duration slice_time =
+        getenv("SLICE") ? atoi(getenv("SLICE")) * 1us : kSliceTime;  // TRIAL
+    const bool has_stopped = apply(found.entries, env_.now() + slice_time);
+    return has_stopped || found.more ? wake_() : void();
   }
   read_ = reader_.select(slice, [this](Found found) {
     read_.reset();
@@ -50,14 +55,14 @@ void Applier::preview() {
   }
 }
 
-void Applier::apply(const Entries& entries) {
+bool Applier::apply(const Entries& entries, Instant deadline) {
   for (const Entry& entry : entries) {
     if (entry->index() != applied_ + 1) {
       continue;  // A checkpoint, or retention, came while it was being read.
     }
     if (is_loss(*entry)) {
       failed_ = resting_ = true;  // It replaces a lost entry, which only a checkpoint covers.
-      return;
+      return false;
     }
     ++applied_;
     invariant(applied_ <= store_.committed(), "only committed entries are applied");
@@ -66,7 +71,9 @@ void Applier::apply(const Entries& entries) {
     if (!entry->barrier()) {
       listener_.on_apply(applied_, entry->payload());
     }
+    if (env_.now() > deadline) return true;
   }
+  return false;
 }
 
 }  // namespace comove::log

@@ -11,7 +11,7 @@ namespace comove::log {
 class Applier {
  public:
   /// `wake` asks for a call of pump().
-  Applier(Store& store, Reader& reader, Listener& listener, std::function<void()> wake);
+  Applier(Env& env, Store& store, Reader& reader, Listener& listener, std::function<void()> wake);
 
   /// Applies one slice.
   void pump();
@@ -30,8 +30,10 @@ class Applier {
   bool is_blocked() const { return failed_ || applied_ < store_.base().index; }
 
  private:
-  void apply(const Entries& entries);
+  /// Stops at `deadline`, after one entry at least. Returns whether it did.
+  bool apply(const Entries& entries, Instant deadline = Instant::max());
 
+  Env& env_;
   Store& store_;
   Reader& reader_;
   Listener& listener_;

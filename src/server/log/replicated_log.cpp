@@ -43,7 +43,7 @@ class Log final : public ReplicatedLog {
         joined_(env, store_, reader_),
         peers_(env, config_, store_.members(), peer_handlers()),
         member_(env, config_, store_, reader_, peers_, [this] { return holdings(); }),
-        applier_(store_, reader_, listener, [this] { wake(); }),
+        applier_(env, store_, reader_, listener, [this] { wake(); }),
         scrubber_(env, config_, store_),
         crosscheck_(env, store_, reader_, peers_),
         repairer_(env, config_, store_, reader_, peers_, std::bind_front(&Log::last_word, this)),
@@ -433,7 +433,11 @@ class Log final : public ReplicatedLog {
         store_.checkpoints().save(std::move(*message.mutable_checkpoint()));
       }
     } else {
+      const Index committed = store_.committed();
       member_.receive(peer, message);
+      static const bool tells = !getenv("NOTELL");  // TRIAL
+      // The followers' readers wait for this news, and the turn may be a whole round away.
+      if (tells && store_.committed() > committed && has_urgent_entries()) member_.pump();
     }
   }
 

@@ -69,6 +69,7 @@ Core::Core(Env& env, const Config& config, Store& store, Send send)
 void Core::start() {
   invariant(raft_init(raft_.get(), nullptr, nullptr, id_of(config_.rank), kAddress) == 0,
             "libraft starts");
+  raft_->tracer = nullptr;  // Or each step formats lines that nobody reads.
   raft_set_pre_vote(raft_.get(), true);
   raft_set_election_timeout(
       raft_.get(), std::chrono::ceil<std::chrono::milliseconds>(config_.election_timeout).count());
