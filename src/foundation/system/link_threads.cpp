@@ -22,10 +22,7 @@ constexpr double kWorthMovingBytesPerS = 8e6;
 constexpr unsigned kMaxThreads = 4;
 
 /// The loop wakes each thread for each round of messages, so it has no more than it could fill.
-unsigned count_threads(unsigned cores) {
-  if (getenv("LINKS")) return atoi(getenv("LINKS"));  // TRIAL
-  return std::clamp(cores / 2, 1U, kMaxThreads);
-}
+unsigned count_threads(unsigned cores) { return std::clamp(cores / 2, 1U, kMaxThreads); }
 
 }  // namespace
 

@@ -35,13 +35,11 @@ void Pacer::pass_on() {
 void Pacer::rest(Instant began) {
   stop_gathering();
   if (!is_pacing()) return;
-  static const Duration period = getenv("PACE") ? atoi(getenv("PACE")) * 1us : kPeriod;  // TRIAL
-  const Duration left = std::min(began + period - steady_now(), calm_());
+  const Duration left = std::min(began + kPeriod - steady_now(), calm_());
   if (left <= 0s) return;
   std::unique_lock lock{mutex_};
   interrupted_.wait_for(lock, left, [this] { return is_interrupted_; });
-  static const bool gathers = !getenv("NOGATHER");  // TRIAL
-  is_gathering_ = !std::exchange(is_interrupted_, false) && gathers;
+  is_gathering_ = !std::exchange(is_interrupted_, false);
 }
 
 void Pacer::interrupt() {

@@ -18,9 +18,7 @@ void SharedTurn::serve_soon() {
     const absl::Cleanup go_on = [this] {
       if (!waiting_.empty()) serve_soon();
     };
-    static const Duration length =
-        getenv("SHARE") ? atoi(getenv("SHARE")) * 1us : kLength;  // TRIAL
-    const Instant ends = steady_now() + length;
+    const Instant ends = steady_now() + kLength;
     do {
       const absl::Cleanup leave = [this] { waiting_.pop_front(); };
       waiting_.front()(ends);

@@ -159,8 +159,7 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
       for (bool is_first = true; is_open_ && !paused_; is_first = false) {
         if (taken_.messages.empty() && !taken_.end) take_news();
         if (taken_.messages.empty()) return taken_.end ? close(*taken_.end) : void();
-        static const bool shares = !getenv("NOSHARE");  // TRIAL
-        const bool is_bulk = shares && taken_.messages.front().has_lists();
+        const bool is_bulk = taken_.messages.front().has_lists();
         if ((is_bulk && !shared_turn_ends) || (!is_first && steady_now() > turn_ends)) {
           return deliver_later(is_bulk);
         }

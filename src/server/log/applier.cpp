@@ -32,9 +32,7 @@ void Applier::pump() {
   const Selection slice{applied_ + 1, store_.committed(), kSliceBytes};
   if (applied_ >= store_.cache_base()) {
     const Found found = reader_.select_cached(slice);
-    static const Duration slice_time =
-        getenv("SLICE") ? atoi(getenv("SLICE")) * 1us : kSliceTime;  // TRIAL
-    const bool has_stopped = apply(found.entries, env_.now() + slice_time);
+    const bool has_stopped = apply(found.entries, env_.now() + kSliceTime);
     return has_stopped || found.more ? wake_() : void();
   }
   read_ = reader_.select(slice, [this](Found found) {

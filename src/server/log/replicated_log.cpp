@@ -435,9 +435,8 @@ class Log final : public ReplicatedLog {
     } else {
       const Index committed = store_.committed();
       member_.receive(peer, message);
-      static const bool tells = !getenv("NOTELL");  // TRIAL
       // The followers' readers wait for this news, and the turn may be a whole round away.
-      if (tells && store_.committed() > committed && has_urgent_entries()) member_.pump();
+      if (store_.committed() > committed && has_urgent_entries()) member_.pump();
     }
   }
 

@@ -89,7 +89,7 @@ constexpr auto kGauges = std::to_array<Series>({
     {"instruments", "Instruments that have quoted or moved lately"},
     {"instruments_left_out", "Instruments that have no edges because the correlators are full"},
     {"log_patience_seconds", "After how long a silence this gateway was to be replaced as leader"},
-    {"threaded_links", "A gateway's links that are busy enough to be served by other threads"},
+    {"threaded_links", "A gateway's links that other threads serve, as all are while it is busy"},
     {"slots", "Rows of the pair matrix, for the instruments that can have an edge"},
     {"list_views", "List views in force"},
     {"list_views_placed", "List views that this judge computes"},

@@ -89,6 +89,50 @@ TEST_P(PassingOn, RestsAfterALossWhichTheLeaderSoonMakesGood) {
   EXPECT_NEAR(copies(), 2, 0.1);
 }
 
+TEST_P(PassingOn, ABusyLeaderRestsOnlyIfNothingComesThrough) {
+  start(1 << 30, 20'000);
+  cluster->world().run_for(1s);
+  const auto lose_for = [&](Duration time) {
+    tamper = [](std::size_t from, std::size_t, wire::LogMessage& message) {
+      if (is_passed_on(from, message)) message.Clear();
+      return true;
+    };
+    cluster->world().run_for(time);
+    tamper = nullptr;
+    cluster->world().run_for(100ms);
+  };
+  lose_for(10ms);
+  EXPECT_GT(rejections, 0);
+  EXPECT_NEAR(copies(), 2, 0.1);
+  lose_for(200ms);
+  EXPECT_NEAR(copies(), 4, 0.1);
+}
+
+TEST_P(PassingOn, APassengerCarriesWhileTheLinkToItsCarrierIsBackedUp) {
+  start(0);
+  cluster->load_period.reset();
+  cluster->world().run_for(100ms);
+  const std::size_t slow = leader == 0 ? 1 : 0;
+  int carried_for_slow = 0;
+  tamper = [&](std::size_t, std::size_t, wire::LogMessage& message) {
+    const wire::LogAppend& append = message.append();
+    carried_for_slow += append.has_onward() && append.onward().rank() == slow ? 1 : 0;
+    return true;
+  };
+  sent = 0;
+  cluster->machine(slow).pause(40ms);
+  constexpr int kEntries = 12;
+  for (int entry = 0; entry < kEntries; ++entry) {
+    cluster->log(leader).append(std::string(512 << 10, 'q'));
+    cluster->world().run_for(3ms);
+  }
+  cluster->world().run_for(50ms);
+  EXPECT_TRUE(cluster->converges(100ms));
+  EXPECT_GT(carried_for_slow, 0);
+  EXPECT_EQ(sent, 2 * kEntries);
+  EXPECT_EQ(rejections, 0);
+}
+
 TEST_P(PassingOn, GoesOnCommittingIfAnyTwoFollowersFail) {
   start(0);
   const std::size_t first = 1 + cluster->world().random().below(3);

@@ -171,6 +171,27 @@ TEST_P(LinkThreadsTest, APausedLinkReadsLittleAheadAndItsPeerBacksUp) {
   run_until([&] { return server.heard == client.sent; });
 }
 
+TEST_P(LinkThreadsTest, ListMessagesKeepTheirPlaceAmongOthers) {
+  connect_and_move();
+  std::string sent;
+  std::string heard;
+  server.link->set_handlers({[&](wire::Message& message) {
+                               heard += message.has_lists() ? message.lists() : "-";
+                               std::this_thread::sleep_for(100us);
+                             },
+                             [&](std::string_view) { heard += "end"; }});
+  Random random{3};
+  for (int i = 0; i < 300; ++i) {
+    wire::Message message = numbered(i);
+    if (random.chance(0.7)) message.set_lists(std::to_string(i));
+    sent += message.has_lists() ? message.lists() : "-";
+    client.link->send(message);
+  }
+  client.link.reset();
+  run_until([&] { return heard.ends_with("end"); });
+  EXPECT_EQ(heard, sent + "end");
+}
+
 TEST_P(LinkThreadsTest, TheEndComesAfterTheLastMessage) {
   connect_and_move();
   for (int i = 0; i < 100; ++i) client.send(1000);

@@ -48,9 +48,12 @@ void Shipper::pump() {
   }
 }
 
+bool Shipper::can_take_more() const {
+  return !read_ && !resting_ && in_flight_bytes_ < kWindowBytes;
+}
+
 bool Shipper::has_room() const {
-  return !read_ && !resting_ && in_flight_bytes_ < kWindowBytes &&
-         peers_.backlog_bytes(peer_) < kMaxLinkBacklogBytes;
+  return can_take_more() && peers_.backlog_bytes(peer_) < kMaxLinkBacklogBytes;
 }
 
 Entries Shipper::next_cached() const {
@@ -63,9 +66,16 @@ bool Shipper::is_level() const {
 }
 
 bool Shipper::pump_for(Shipper& passenger) {
+  invariant(is_abreast_of(passenger), "one message serves both");
   const Position before = sent_;
-  while (sent_ == passenger.sent_ && sent_ != store_.last() && has_room() && passenger.has_room()) {
-    send(next_cached(), &passenger);
+  while (sent_ != store_.last() && can_take_more() && passenger.can_take_more()) {
+    if (has_room()) {
+      send(next_cached(), &passenger);
+    } else if (passenger.has_room()) {
+      passenger.send(next_cached(), this);
+    } else {
+      break;
+    }
   }
   return sent_ != before;
 }
@@ -98,7 +108,8 @@ void Shipper::probe(Index index) {
   ++attempt_;
   probing_ = true;
   sent_ = store_.position(std::max(index, base().index));
-  has_lost_by_carrier_ |= std::exchange(carried_, 0) > acknowledged_;
+  if (carried_ > acknowledged_) loss_ = first_carried_ > acknowledged_ ? Loss::kAll : Loss::kSome;
+  first_carried_ = carried_ = 0;
   acknowledged_ = 0;
   has_taken_term_ = false;
   in_flight_.clear();
@@ -157,6 +168,7 @@ void Shipper::send(const Entries& entries, Shipper* passenger) {
     append.mutable_onward()->set_attempt(passenger->attempt_);
     passenger->note_sent(entries);
     passenger->carried_ = sent_.index;
+    if (passenger->first_carried_ == 0) passenger->first_carried_ = sent_.index;
   }
   peers_.send(peer_, std::move(message), entries);
 }

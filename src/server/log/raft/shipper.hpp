@@ -37,15 +37,19 @@ class Shipper {
   /// with the next entries or heartbeat.
   void pump();
 
-  /// Sends new entries for both followers, and this one passes them on. Both are level. Returns
-  /// whether there were any.
+  /// Sends new entries for both followers, and this one passes them on, or the other while our link
+  /// to this one is backed up. Both are level and abreast. Returns whether there were any.
   bool pump_for(Shipper& passenger);
+
+  /// Both are due the same entry next.
+  bool is_abreast_of(const Shipper& other) const { return sent_ == other.sent_; }
 
   /// The follower has taken entries of this term, and those that it is due next are in memory.
   bool is_level() const;
 
-  /// Whether it has had to start over while entries were with a carrier, since it was last asked.
-  bool take_loss_by_carrier() { return std::exchange(has_lost_by_carrier_, false); }
+  /// Of what carriers were given for it, if it has had to start over since it was last asked.
+  enum class Loss { kNone, kSome, kAll };
+  Loss take_loss_by_carrier() { return std::exchange(loss_, Loss::kNone); }
 
   std::size_t peer() const { return peer_; }
   std::size_t in_flight_bytes() const { return in_flight_bytes_; }
@@ -72,6 +76,8 @@ class Shipper {
   void skip_lasting_damage();
   void probe(Index index);
   void read_archive(const Selection& selection);
+  /// Whether the follower can, and whether our link to it can too.
+  bool can_take_more() const;
   bool has_room() const;
   Entries next_cached() const;
   void send(const Entries& entries, Shipper* passenger = nullptr);
@@ -91,9 +97,10 @@ class Shipper {
   Position skipped_;
   Index acknowledged_ = 0;
   bool has_taken_term_ = false;
-  /// The last entry that a carrier was given for this follower.
+  /// Where the first and the last message end that carriers were given for it, in this attempt.
+  Index first_carried_ = 0;
   Index carried_ = 0;
-  bool has_lost_by_carrier_ = false;
+  Loss loss_ = Loss::kNone;
   /// The marks and barriers that were sent, and that the follower does not know to be committed.
   std::deque<Index> awaited_;
   std::deque<InFlight> in_flight_;

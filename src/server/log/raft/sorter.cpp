@@ -36,6 +36,11 @@ void Sorter::forget(std::size_t peer) {
 
 void Sorter::tick() {
   if (early_.empty() || ++idle_ticks_ < kPatienceTicks) return;
+  std::size_t bytes = 0;
+  for (const auto& [previous, append] : early_) {
+    for (const wire::LogEntry& entry : append.entries()) bytes += weight(entry);
+  }
+  if (std::cmp_less(idle_ticks_ - kPatienceTicks, bytes / kBytesPerTick)) return;
   take_first();
   early_.clear();
 }

@@ -20,6 +20,9 @@ class Sorter {
   /// If none comes the other way for so many ticks, the first that waits is let through to be
   /// rejected. A pause of this process counts as one.
   static constexpr int kPatienceTicks = 4;
+  /// It waits a tick more for each so many bytes that have come early, since the other way's queue
+  /// may be that much longer.
+  static constexpr std::size_t kBytesPerTick = 512 << 10;
 
   using Take = std::function<void(std::size_t leader, wire::LogAppend&)>;
 
