@@ -1,6 +1,8 @@
 #include "market/open_windows.hpp"
 
 #include <algorithm>
+#include <array>
+#include <tuple>
 #include <utility>
 
 #include "base/error.hpp"
@@ -12,6 +14,14 @@ namespace {
 
 /// A quote's place is seldom in the cache, so it is fetched this many quotes early.
 constexpr std::size_t kLookAhead = 64;
+constexpr std::size_t kTicksAtOnce = 256;
+
+/// The start and the end of the second, which are the same if nanoseconds cannot hold them.
+std::pair<UnixNanos, UnixNanos> second_of(UnixNanos time) {
+  if (time < UnixNanos::min() + 1s || time > UnixNanos::max() - 1s) return {time, time};
+  const UnixNanos start = std::chrono::floor<std::chrono::seconds>(time);
+  return {start, start + 1s};
+}
 
 /// Leaves each symbol one tick, in the turn of its first. How many it had depends on when the book
 /// was last loaded, and replicas must save the same. `rows` is all 0 before and after.
@@ -69,30 +79,29 @@ void OpenWindows::save(wire::BookState& state) const {
 void OpenWindows::add(std::span<const Quote> quotes, std::size_t symbols,
                       const wire::Settings& settings, const SpreadLimits& spreads, Version sealed) {
   places_.resize(symbols);
-  for (const Quote& quote : quotes) {
+  const auto prepare = [symbols, places = places_.data()](const Quote& quote) {
     invariant(index(quote.symbol) < symbols, "a quote's symbol is in the book's table");
-  }
-  for (const Quote& quote : quotes.first(std::min(kLookAhead, quotes.size()))) {
-    __builtin_prefetch(&places_[index(quote.symbol)]);
-  }
+    __builtin_prefetch(&places[index(quote.symbol)]);
+  };
+  std::ranges::for_each(quotes.first(std::min(kLookAhead, quotes.size())), prepare);
   // Neighbouring quotes nearly always share a second, and so a window.
-  Version second = Version::min();
+  UnixNanos from;
+  UnixNanos until;
   Version version;
   Window* window = nullptr;
   std::uint32_t max_spread_e4 = 0;
   for (std::size_t i = 0; i < quotes.size(); ++i) {
     const Quote& quote = quotes[i];
-    const auto quote_second = std::chrono::floor<std::chrono::seconds>(quote.time);
-    if (quote_second != second) {
-      second = quote_second;
+    if (quote.time < from || quote.time >= until) [[unlikely]] {
+      std::tie(from, until) = second_of(quote.time);
       version = first_version(quote.time, sealed, wire::step_of(settings));
       window = &windows_[version];
       max_spread_e4 = spreads.at(version);
       if (window->size > 2 * symbols) compact(version, *window);
     }
-    if (i + kLookAhead < quotes.size()) {
-      __builtin_prefetch(&places_[index(quotes[i + kLookAhead].symbol)]);
-    }
+    if (i + kLookAhead < quotes.size()) prepare(quotes[i + kLookAhead]);
+    // The quotes have mostly been written by another core.
+    if (i + 4 * kLookAhead < quotes.size()) __builtin_prefetch(&quotes[i + 4 * kLookAhead]);
     const bool usable = is_usable(quote, max_spread_e4);
     put(version, *window, quote.symbol, usable ? count(quote.time) : Tick::kNever,
         usable ? quote.bid.nanos + quote.ask.nanos : 0);
@@ -125,14 +134,16 @@ void OpenWindows::claim(Version version, Window& window, SymbolId symbol) {
 
 // Quotes that go back and forth between windows leave several ticks of a symbol in each.
 void OpenWindows::compact(Version version, Window& window) {
-  std::vector<Tick> ticks = drain(version, window);
+  std::vector<Tick> ticks;
+  drain(version, window, [&](std::span<Tick> some, bool /*are_last*/) {
+    ticks.insert(ticks.end(), some.begin(), some.end());
+  });
   std::ranges::sort(ticks, {}, &Tick::turn);
   for (const Tick& tick : ticks) put(version, window, tick.symbol, tick.time_ns, tick.price);
 }
 
-std::vector<Tick> OpenWindows::take(Version version) {
-  const auto window = windows_.extract(version);
-  return window ? drain(version, window.mapped()) : std::vector<Tick>{};
+void OpenWindows::take(Version version, const Taker& taker) {
+  if (const auto window = windows_.extract(version)) drain(version, window.mapped(), taker);
 }
 
 std::vector<Tick> OpenWindows::peek(Version version) const {
@@ -160,20 +171,27 @@ std::vector<Tick> OpenWindows::newest(std::int64_t until_ns) const {
 }
 
 /// Empties the window. The ticks that were still in their places come last, being the newest.
-std::vector<Tick> OpenWindows::drain(Version version, Window& window) {
-  auto [ticks, size] = std::exchange(window, {});
+void OpenWindows::drain(Version version, Window& window, const Taker& taker) {
+  auto [displaced, size] = std::exchange(window, {});
   size_ -= size;
-  for (const Tick& tick : ticks) --places_[index(tick.symbol)].ticks;
-  std::size_t found = ticks.size();
-  ticks.resize(size);
-  for (std::uint32_t i = 0; found < size; ++i) {
-    Place& place = places_[i];
-    if (place.version != version) continue;
-    ticks[found++] = place.tick(SymbolId{i});
-    place.version = kEmpty;
-    --place.ticks;
+  for (const Tick& tick : displaced) --places_[index(tick.symbol)].ticks;
+  taker(displaced, false);
+  std::array<Tick, kTicksAtOnce> ticks;
+  std::size_t left = size - displaced.size();
+  for (std::uint32_t next = 0; left > 0;) {
+    const std::size_t wanted = std::min(left, ticks.size());
+    // Which instruments have been quoted cannot be predicted, so this does without a branch.
+    for (std::size_t found = 0; found < wanted; ++next) {
+      Place& place = places_[next];
+      const std::uint32_t counts = place.version == version ? 1 : 0;
+      ticks[found] = place.tick(SymbolId{next});
+      found += counts;
+      place.ticks -= counts;
+      place.version = counts != 0 ? kEmpty : place.version;
+    }
+    taker(std::span(ticks).first(wanted), true);
+    left -= wanted;
   }
-  return std::move(ticks);
 }
 
 std::optional<Version> OpenWindows::first() const {
