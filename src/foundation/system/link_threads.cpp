@@ -122,11 +122,9 @@ LinkThreads::LinkThreads(Env& env, const Home& home, double busy_bytes_per_s)
       busy_bytes_per_s_(busy_bytes_per_s),
       reviewer_(env.every(kReviewPeriod, [this] { review(); })) {}
 
-// A link, or the order to close it, may be on its way from any thread to any other.
+// A link may be on its way from any thread to any other, so all close theirs before one ends.
 LinkThreads::~LinkThreads() {  // NOLINT(bugprone-exception-escape)
-  for (int hop = 0; hop < 2; ++hop) {
-    for (const auto& thread : threads_) asio::post(thread->io, asio::use_future).wait();
-  }
+  for (const auto& thread : threads_) asio::post(thread->io, asio::use_future).wait();
 }
 
 std::unique_ptr<Link> LinkThreads::watch(std::unique_ptr<MovableLink> link) {

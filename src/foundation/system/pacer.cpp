@@ -1,35 +1,31 @@
 #include "system/pacer.hpp"
 
 #include <algorithm>
-#include <boost/asio/post.hpp>
 
 #include "system/steady_now.hpp"
 
 namespace comove {
 
-void Pacer::post(boost::asio::io_context& io, std::function<void()> handler) {
-  if (!is_gathering_) return boost::asio::post(io, std::move(handler));
-  if (calls_.empty()) gathered_since_ = steady_now();
-  calls_.push_back({&io, std::move(handler)});
+void Pacer::wake_soon(std::function<void()> wake) {
+  if (!is_gathering_) return wake();
+  if (wakes_.empty()) gathered_since_ = steady_now();
+  wakes_.push_back(std::move(wake));
 }
 
 void Pacer::review() {
   if (!is_gathering_) return;
   if (calm_() <= 0s) return stop_gathering();
-  if (!calls_.empty() && steady_now() >= gathered_since_ + kLongestGathering) pass_on();
+  if (!wakes_.empty() && steady_now() >= gathered_since_ + kLongestGathering) wake_all();
 }
 
 void Pacer::stop_gathering() {
   is_gathering_ = false;
-  pass_on();
+  wake_all();
 }
 
-void Pacer::pass_on() {
-  if (calls_.empty()) return;
-  boost::asio::io_context& first = *calls_.front().io;
-  boost::asio::post(first, [calls = std::exchange(calls_, {})]() mutable {
-    for (Call& call : calls) boost::asio::post(*call.io, std::move(call.handler));
-  });
+void Pacer::wake_all() {
+  for (const auto& wake : wakes_) wake();
+  wakes_.clear();
 }
 
 void Pacer::rest(Instant began) {

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <utility>
-
-#include <boost/asio/io_context.hpp>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "base/time.hpp"
@@ -33,12 +31,12 @@ class Pacer {
   }
   bool is_pacing() const { return is_busy_ && calm_; }
 
-  /// Has another thread's loop call `handler`. In a calm turn that follows a rest, such calls wait
-  /// for the turn's end or for kLongestGathering. One thread is then woken, and wakes the others.
-  void post(boost::asio::io_context& io, std::function<void()> handler);
-  /// Passes on the calls that wait, if they have done so for long enough or the calm is over.
+  /// Calls `wake`, which wakes another thread. In a calm turn that follows a rest, it waits for the
+  /// turn's end or for kLongestGathering, so that each thread is woken once.
+  void wake_soon(std::function<void()> wake);
+  /// Makes the calls that wait, if they have done so for long enough or the calm is over.
   void review();
-  /// Passes them on now, and lets none wait until after the next rest.
+  /// Makes them now, and lets none wait until after the next rest.
   void stop_gathering();
 
   /// The loop has run out of work in the turn that it `began`. Blocks until the next is due.
@@ -48,17 +46,12 @@ class Pacer {
   void interrupt();
 
  private:
-  struct Call {
-    boost::asio::io_context* io = nullptr;
-    std::function<void()> handler;
-  };
-
-  void pass_on();
+  void wake_all();
 
   Calm calm_;
   bool is_busy_ = false;
   bool is_gathering_ = false;
-  std::vector<Call> calls_;
+  std::vector<std::function<void()>> wakes_;
   Instant gathered_since_;
   std::mutex mutex_;
   std::condition_variable interrupted_;

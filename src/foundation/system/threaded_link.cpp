@@ -130,13 +130,10 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
   }
 
   /// `action` is dropped if the link leaves `away` first. Its arrival does all that is left to do.
-  auto while_at(asio::io_context& away, auto action) {
-    return [self = shared_from_this(), &away, action = std::move(action)] {
-      if (self->away_ == &away) action();
-    };
-  }
   void go_away(asio::io_context& away, auto action) {
-    asio::post(away, while_at(away, std::move(action)));
+    asio::post(away, [self = shared_from_this(), &away, action = std::move(action)] {
+      if (self->away_ == &away) action();
+    });
   }
 
   /// The link's thread carries these out in turn.
@@ -148,7 +145,10 @@ class Ferry : public std::enable_shared_from_this<Ferry> {
     const bool is_first = orders_.size() == 1;
     lock.unlock();
     if (&away == &home_) return obey();
-    if (is_first) pacer_.post(away, while_at(away, [this] { obey(); }));
+    if (is_first) {
+      pacer_.wake_soon(
+          [self = shared_from_this(), this, &away] { go_away(away, [this] { obey(); }); });
+    }
     pacer_.review();
   }
 

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <boost/asio/executor_work_guard.hpp>
 #include <thread>
 
 #include "system/steady_now.hpp"
@@ -18,11 +17,6 @@ class PacerTest : public testing::Test {
   PacerTest() {
     pacer.set_calm([this] { return calm; });
     pacer.set_busy(true);
-  }
-
-  void rest_in_full() {
-    calm = 1ms;
-    pacer.rest(far_ahead());
   }
 
   Pacer pacer;
@@ -58,44 +52,28 @@ TEST_F(PacerTest, AnInterruptionEndsOneRestWheneverItComes) {
 }
 
 TEST_F(PacerTest, OthersAreWokenLaterOnlyInACalmTurnAfterAWholeRest) {
-  boost::asio::io_context other;
-  const auto busy = boost::asio::make_work_guard(other);
-  int calls = 0;
-  const auto post = [&] { pacer.post(other, [&] { ++calls; }); };
-  const auto made = [&] { return other.poll(), calls; };
-  post();
-  EXPECT_EQ(made(), 1);
-  rest_in_full();
-  post();
-  EXPECT_EQ(made(), 1);
+  int woken = 0;
+  const auto wake = [&] { pacer.wake_soon([&] { ++woken; }); };
+  wake();
+  EXPECT_EQ(woken, 1);
+  pacer.rest(steady_now() + 1s / 10);
+  wake();
+  EXPECT_EQ(woken, 1);
   std::this_thread::sleep_for(Pacer::kLongestGathering);
   pacer.review();
-  EXPECT_EQ(made(), 2);
-  post();
+  EXPECT_EQ(woken, 2);
+  wake();
   pacer.interrupt();
   pacer.rest(far_ahead());
-  EXPECT_EQ(made(), 3);
-  post();
-  EXPECT_EQ(made(), 4);
-  rest_in_full();
-  post();
+  EXPECT_EQ(woken, 3);
+  wake();
+  EXPECT_EQ(woken, 4);
+  pacer.rest(steady_now() + 1s / 10);
+  wake();
   calm = {};
   pacer.review();
-  post();
-  EXPECT_EQ(made(), 6);
-}
-
-TEST_F(PacerTest, TheFirstThreadToBeCalledWakesTheOthers) {
-  boost::asio::io_context first;
-  boost::asio::io_context second;
-  const auto busy = boost::asio::make_work_guard(second);
-  rest_in_full();
-  pacer.post(first, [] {});
-  pacer.post(second, [] {});
-  pacer.stop_gathering();
-  EXPECT_EQ(second.poll(), 0U);
-  first.poll();
-  EXPECT_EQ(second.poll(), 1U);
+  wake();
+  EXPECT_EQ(woken, 6);
 }
 
 }  // namespace
