@@ -33,4 +33,4 @@ The rig is that of [results as edits](results-as-edits.md#figures). Each figure 
 | **256 KiB** | 15 / 37 / 42 | 11 / 35 | 62 |
 | Always | 13 / 39 / 48 | 11 / 33 | 33 |
 
-I had expected stalls to make carriers worse, and that did not show. So `Config::queued_bytes` of 0 may be the better setting where sending costs processor time. The rig has no distance, which the second hop would pay for, so that needs real machines.
+I had expected stalls to make carriers worse, and that did not show. So `Config::queued_bytes` of 0 may be the better setting where sending costs processor time. The rig has no distance, which the second hop would pay for, so that needs real machines. [A later entry](time-to-commit.md) has busy leaders do so.
