@@ -14,8 +14,8 @@
  * 9. A gate needs no leader if a majority that is past the gate has left its highest term. A
  *    replica may have left a term only in memory, so every gate takes that over from its peers.
  *    The code calls the next term a fence.
- * 10. Without a leader, a replica takes from another only what continues its log, and acknowledges
- *    that to nobody.
+ * 10. Without a leader, a replica takes entries from one whose log is further, and acknowledges
+ *    them to nobody. It may get only some of them.
  *
  * Each name in an #ifdef breaks one of them, or the gate itself.
  *
@@ -63,7 +63,7 @@
 #ifdef ANY_LOG_IS_COPIED
 #define may_copy(who, other) true
 #else
-#define may_copy(who, other) has(history[last[other]], last[who])
+#define may_copy(who, other) is_further(last[other], last[who])
 #endif
 #ifdef BOUND_COUNT_ANYBODY
 #define counted_by(leader) ALL
@@ -229,6 +229,17 @@ inline follow() {
   fi
 }
 
+/* `self` takes a part of the log of follower `old`. */
+inline copy_up_to(entry) {
+  if
+  :: has(history[last[old]], entry) && !has(history[last[self]], entry) ->
+    left = left & ~((term_of[last[old]] > term[self]) << self);
+    term[self] = (term_of[last[old]] > term[self] -> term_of[last[old]] : term[self]);
+    last[self] = entry
+  :: else
+  fi
+}
+
 /* Who of `set` holds the pledge of `who`, and who vouches for it. */
 inline ask_the_circle(who) {
   holders = 0;
@@ -388,11 +399,9 @@ init {
         :: LEAVING && gated != 0 && term[old] >= term[self] ->
           d_step { step_down(self); term[self] = term[old]; left = left | 1 << self }
         :: COPYING && !has(leaders, self) && !has(gated, old) && may_follow(self, old) && may_copy(self, old) ->
-          d_step {
-            left = left & ~((term_of[last[old]] > term[self]) << self);
-            term[self] = (term_of[last[old]] > term[self] -> term_of[last[old]] : term[self]);
-            last[self] = last[old]
-          }
+          select (set : 0 .. made);
+          skip;
+          d_step { copy_up_to(set) }
         :: else
         fi
       :: !has(gated | leaders, self) ->

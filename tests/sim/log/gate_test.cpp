@@ -267,8 +267,8 @@ struct Stranded : GateOfFive {
     GateOfFive::TearDown();
   }
 
-  const std::size_t failing = follower(0);
-  const std::size_t booting = follower(1);
+  std::size_t failing = follower(0);
+  std::size_t booting = follower(1);
 };
 
 TEST_P(Stranded, EntriesAreTakenFromAFailingDiskThatCannotLead) {
@@ -280,6 +280,29 @@ TEST_P(Stranded, AlsoIfTheyAreManyAndTheDiskThatRestartsIsEmpty) {
   cluster.entry_padding = 200 << 10;
   strand(GetParam() == 1 ? 70 : 5, {});
   cluster.entry_padding = 0;
+  expect_the_log_to_go_on();
+}
+
+TEST_P(Stranded, AlsoInPlaceOfWhatAnEarlierLeaderLeft) {
+  // The leader and one follower go on by themselves, and the other three elect another.
+  const std::vector<std::size_t> three{follower(0), follower(1), follower(2)};
+  const std::size_t old_leader = leader;
+  for (const std::size_t rank : three) {
+    separate(rank, old_leader);
+    separate(rank, follower(3));
+  }
+  for (int count = 0; count < GetParam(); ++count) cluster.append(old_leader);
+  run_for(1s);
+  leader = cluster.leader().value();
+  entry = cluster.append(leader);
+  ASSERT_TRUE(cluster.commits(1, 1s));
+  const auto place = std::ranges::find(three, leader) - three.begin();
+  failing = three.at((place + 1) % 3);
+  booting = three.at((place + 2) % 3);
+  cluster.disk(failing).faults.syncs_fail = true;
+  cluster.machine(leader).lose_power();
+  restart_from(booting, {});
+  cluster.network().heal();
   expect_the_log_to_go_on();
 }
 

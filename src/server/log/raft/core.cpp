@@ -273,7 +273,7 @@ void Core::receive(std::size_t peer, const wire::LogInvitation& invitation) {
 }
 
 void Core::extend(wire::LogAppend& tail) {
-  invariant(!is_leader() && from_wire(tail.previous()) == store_.last(), "a tail continues a log");
+  invariant(!is_leader(), "a leader copies no entries");
   advance_to(tail.term());
   for (wire::LogEntry& entry : *tail.mutable_entries()) store_.put(share(std::move(entry)));
   start_again();

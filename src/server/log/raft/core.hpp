@@ -53,7 +53,7 @@ class Core {
   void receive(std::size_t peer, const wire::LogVote& vote);
   void receive(std::size_t peer, const wire::LogInvitation& invitation);
 
-  /// Adds entries that follow the last one and come from no leader. The replica becomes a follower.
+  /// Puts entries that come from no leader in their places. The replica becomes a follower.
   void extend(wire::LogAppend& tail);
 
   /// Moves on to `term` with no vote in it, unless this replica has got that far.

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "log/raft/shipper.hpp"
@@ -9,14 +10,19 @@
 namespace comove::log {
 
 void TailCopier::ask(std::size_t peer) {
-  if (store_.stored() != store_.last()) return;
+  if (store_.stored() == store_.last()) ask_after(peer, store_.last().index);
+}
+
+void TailCopier::ask_after(std::size_t peer, Index index) {
   wire::LogMessage message;
-  message.set_fetch_tail(store_.last().index);
+  message.set_fetch_tail(index);
   peers_.send(peer, std::move(message));
 }
 
 void TailCopier::answer(std::size_t peer, Index index) {
-  if (index < store_.base().index || index >= store_.stored().index || reads_[peer] ||
+  // The further log may be the shorter.
+  index = std::min(index, store_.stored().index - 1);
+  if (index < store_.base().index || store_.is_resetting() || reads_[peer] ||
       peers_.backlog_bytes(peer) > 0) {
     return;
   }
@@ -44,17 +50,31 @@ void TailCopier::answer(std::size_t peer, Index index) {
 void TailCopier::send(std::size_t peer, Position previous, const Entries& entries) {
   wire::LogMessage message;
   wire::LogAppend& tail = *message.mutable_tail();
-  tail.set_term(entries.back()->term());
+  tail.set_term(store_.stored().term);
   to_wire(previous, tail.mutable_previous());
   for (const Entry& entry : entries) *tail.add_entries() = *entry;
   peers_.send(peer, std::move(message));
 }
 
-void TailCopier::take(wire::LogAppend& tail, Core& core) {
+void TailCopier::take(std::size_t peer, wire::LogAppend& tail, Core& core) {
   validate(tail);
-  if (from_wire(tail.previous()) != store_.last() || store_.is_resetting() || store_.lacks_end()) {
+  if (tail.entries().empty() || store_.is_resetting() || store_.lacks_end()) return;
+  Position previous = from_wire(tail.previous());
+  const auto has = [this](Position at) {
+    return at.index <= store_.last().index && store_.position(at.index) == at;
+  };
+  if (!has(previous)) {
+    if (previous.index > store_.committed()) ask_after(peer, store_.committed());
     return;
   }
+  int known = 0;
+  for (; known < tail.entries_size() && has(position_of(tail.entries(known))); ++known) {
+    previous = position_of(tail.entries(known));
+  }
+  const bool may_replace = tail.term() > store_.last().term && previous.index >= store_.settled();
+  if (previous != store_.last() && !may_replace) return;
+  if (known == tail.entries_size()) return may_replace ? ask_after(peer, previous.index) : void();
+  tail.mutable_entries()->DeleteSubrange(0, known);
   spdlog::info("log: nobody leads, so copying {} entries from a gateway that cannot",
                tail.entries_size());
   core.extend(tail);

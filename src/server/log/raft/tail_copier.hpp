@@ -15,8 +15,8 @@ namespace comove::log {
 /// has heard of. If that one is on a disk that cannot store a vote, nobody can be elected until
 /// another has the same entries. So they are copied from follower to follower.
 ///
-/// They are only ever added to the end of a log, and acknowledged to nobody. That leaves it a
-/// prefix of some leader's, as if that leader's message had come late (tests/model/gate.pml).
+/// They replace others only if that log ends in a later term, whose leader would have done the
+/// same, and they are acknowledged to nobody (tests/model/gate.pml).
 class TailCopier {
  public:
   TailCopier(Store& store, Reader& reader, Peers& peers)
@@ -26,10 +26,12 @@ class TailCopier {
   void ask(std::size_t peer);
   /// Sends it some of the stored entries after `index`.
   void answer(std::size_t peer, Index index);
-  /// Takes them if they continue this replica's log. Throws Error if they are out of order.
-  void take(wire::LogAppend& tail, Core& core);
+  /// Takes them, or asks again from where the two logs may part. Throws Error if they are out of
+  /// order.
+  void take(std::size_t peer, wire::LogAppend& tail, Core& core);
 
  private:
+  void ask_after(std::size_t peer, Index index);
   void send(std::size_t peer, Position previous, const Entries& entries);
 
   Store& store_;
