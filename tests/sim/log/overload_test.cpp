@@ -159,6 +159,26 @@ TEST_P(Overload, ARestartThatKeepsAllBusyCostsOneElection) {
   EXPECT_EQ(cluster.status(cluster.settle()).term, term);
 }
 
+TEST_P(Overload, ANewLeaderThatHasMuchToApplyStaysSinceTheOthersHaveToo) {
+  cluster.entry_padding = 2000;
+  for (int count = 0; count < 4000; ++count) cluster.append(leader);
+  cluster.entry_padding = 0;
+  ASSERT_TRUE(cluster.commits(4000, 5s));
+  for (std::size_t rank = 0; rank < size; ++rank) {
+    cluster.machine(rank).kill();
+    cluster.machine(rank).conditions.slice = 5ms;
+  }
+  bool has_invited = false;
+  cluster.tamper = [&](std::size_t, std::size_t, const wire::LogMessage& message) {
+    has_invited |= message.has_invitation();
+    return true;
+  };
+  for (std::size_t rank = 0; rank < size; ++rank) cluster.machine(rank).reboot();
+  EXPECT_TRUE(cluster.commits(100, 5s));
+  EXPECT_FALSE(has_invited);
+  cluster.tamper = nullptr;
+}
+
 TEST_P(Overload, ALeaderWhoseLoopIsStuckIsReplaced) {
   cluster.machine(leader).keep_busy(1h);
   EXPECT_EQ(moves_within(1100ms), 1);

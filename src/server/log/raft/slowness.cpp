@@ -72,7 +72,7 @@ bool Slowness::is_still_slow(std::size_t peer) const {
 }
 
 std::string Slowness::complaints() const {
-  const std::string ailments = comove::complaints(checkup_.at_best());
+  std::string ailments = comove::complaints(checkup_.at_best());
   if (!ailments.empty() && own_round_trip() < kPenalty) return ailments;
   return fmt::format("takes {:.0f} ms to hear from a majority{}{}", to_millis(own_round_trip()),
                      ailments.empty() ? "" : ", and ", ailments);
