@@ -62,8 +62,10 @@
 #endif
 #ifdef ANY_LOG_IS_COPIED
 #define may_copy(who, other) true
+#define is_new_to(who, entry) true
 #else
 #define may_copy(who, other) is_further(last[other], last[who])
+#define is_new_to(who, entry) !has(history[last[who]], entry)
 #endif
 #ifdef BOUND_COUNT_ANYBODY
 #define counted_by(leader) ALL
@@ -232,7 +234,7 @@ inline follow() {
 /* `self` takes a part of the log of follower `old`. */
 inline copy_up_to(entry) {
   if
-  :: has(history[last[old]], entry) && !has(history[last[self]], entry) ->
+  :: has(history[last[old]], entry) && is_new_to(self, entry) ->
     left = left & ~((term_of[last[old]] > term[self]) << self);
     term[self] = (term_of[last[old]] > term[self] -> term_of[last[old]] : term[self]);
     last[self] = entry
