@@ -25,10 +25,7 @@ constexpr double kWorthMovingBytesPerS = 8e6;
 constexpr unsigned kMaxThreads = 4;
 
 /// The loop wakes each thread for each round of messages, so it has no more than it could fill.
-unsigned count_threads(unsigned cores) {
-  if (getenv("LINKS")) return atoi(getenv("LINKS"));  // TRIAL
-  return std::clamp(cores / 2, 1U, kMaxThreads);
-}
+unsigned count_threads(unsigned cores) { return std::clamp(cores / 2, 1U, kMaxThreads); }
 
 }  // namespace
 
@@ -139,11 +136,9 @@ LinkThreads::LinkThreads(Env& env, const Home& home, double busy_bytes_per_s)
       busy_bytes_per_s_(busy_bytes_per_s),
       reviewer_(env.every(kReviewPeriod, [this] { review(); })) {}
 
-// A link, or the order to close it, may be on its way from any thread to any other.
+// A link may be on its way from any thread to any other, so all close theirs before one ends.
 LinkThreads::~LinkThreads() {  // NOLINT(bugprone-exception-escape)
-  for (int hop = 0; hop < 2; ++hop) {
-    for (const auto& thread : threads_) asio::post(thread->io, asio::use_future).wait();
-  }
+  for (const auto& thread : threads_) asio::post(thread->io, asio::use_future).wait();
 }
 
 std::unique_ptr<Link> LinkThreads::watch(std::unique_ptr<MovableLink> link) {
