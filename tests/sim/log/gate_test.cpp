@@ -247,7 +247,13 @@ struct Stranded : GateOfFive {
   void strand(int entries, const sim::DiskImage& disk) {
     starved = {booting, follower(2), follower(3)};
     for (int count = 0; count < entries; ++count) entry = cluster.append(leader);
-    run_for(100ms);
+    bool is_stored = false;
+    hold = [&](std::size_t from, std::size_t, const Message& m) {
+      is_stored |= from == failing && m.answer().stored().index() >= entry;
+      return false;
+    };
+    EXPECT_TRUE(await([&] { return is_stored; }));
+    hold = nullptr;
     cluster.disk(failing).faults.syncs_fail = true;
     cluster.machine(leader).lose_power();
     restart_from(booting, disk);
