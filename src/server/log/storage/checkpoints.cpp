@@ -10,6 +10,7 @@ namespace comove::log {
 namespace {
 
 constexpr Duration kRetryDelay = 1s;
+constexpr std::size_t kScrubbedBytesASecond = 2 << 20;
 
 }  // namespace
 
@@ -79,9 +80,11 @@ void Checkpoints::advance() {
 }
 
 void Checkpoints::scrub() {
-  if (busy_ || stored_ == 0) {
+  const auto rest = std::chrono::seconds(due_->state().size() / kScrubbedBytesASecond);
+  if (busy_ || stored_ == 0 || env_.now() < touched_at_ + rest) {
     return;
   }
+  touched_at_ = env_.now();
   busy_ = true;
   const auto check = [this] {
     if (wire::LogCheckpoint checkpoint; !folder_.load(name_, checkpoint)) {
@@ -109,6 +112,7 @@ void Checkpoints::write() {
         busy_ = false;
         if (error.empty()) {
           stored_ = index;
+          touched_at_ = env_.now();
           error_.clear();
           write();
           return;

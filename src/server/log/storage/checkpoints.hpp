@@ -51,7 +51,8 @@ class Checkpoints {
   /// Why the last try to store one failed, or empty.
   const std::string& error() const { return error_; }
 
-  /// Re-reads the file, and rewrites it if it is damaged.
+  /// Re-reads the file, and rewrites it if it is damaged. A large one that was written or read
+  /// lately is passed over.
   void scrub();
 
  private:
@@ -69,6 +70,8 @@ class Checkpoints {
   Index stored_ = 0;
   Index required_ = 0;
   bool busy_ = false;
+  /// When the file was last written or read.
+  Instant touched_at_ = env_.now();
   std::string error_;
   Handle retry_;
   std::unique_ptr<Lane> lane_;
