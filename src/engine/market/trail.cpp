@@ -1,5 +1,7 @@
 #include "market/trail.hpp"
 
+#include <algorithm>
+
 #include "universe/universe.hpp"
 
 namespace comove {
@@ -30,6 +32,8 @@ void TrailReader::take(const wire::NamedPlaces& trail) {
 }
 
 void TrailReader::take_present(std::span<const std::string> names) {
+  names_.resize(std::max(names_.size(), names.size()));
+  is_named_.resize(names_.size());
   for (std::uint32_t place = 0; place < names.size(); ++place) name(place, names[place]);
 }
 

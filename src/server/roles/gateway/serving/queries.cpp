@@ -13,6 +13,7 @@
 #include "roles/gateway/sites/known_sites.hpp"
 #include "roles/gateway/state/past_names.hpp"
 #include "roles/gateway/state/stored_seal.hpp"
+#include "wire/long_columns.hpp"
 #include "wire/result.hpp"
 #include "wire/varints.hpp"
 
@@ -136,7 +137,9 @@ Handle steps(const wire::Query& query, log::ReplicatedLog& log, const Ledger& le
              const Reply& reply) {
   const auto add = [names_first = query.all_symbols()](log::Record& stored, wire::Page& page) {
     if (names_first && page.steps().empty()) {
-      *page.add_steps() = std::move(*parse(stored).mutable_seal());
+      wire::Record record;
+      invariant(wire::parse(stored.payload, record), "a stored record parses");
+      page.add_steps()->Swap(record.mutable_seal());
     } else {
       Encoded::add(wire::Page::kStepsFieldNumber, StoredSeal(stored.payload).step, page);
     }
