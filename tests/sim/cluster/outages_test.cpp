@@ -191,9 +191,11 @@ TEST(ASkip, IsNotOverUntilEveryShardHasPassedIt) {
   EXPECT_THAT(firm.notices("ann"), ElementsAre(testing::_, "resumed"));
 }
 
-TEST(AnOutageOfManyOwners, TakesSeveralChangesAndTellsEachOnce) {
+class AnOutageOfManyOwners : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(AnOutageOfManyOwners, TakesSeveralChangesAndTellsEachOnce) {
   constexpr int kOwners = 1500;
-  RiskFirm firm(1);
+  RiskFirm firm(GetParam());
   wire::Rule rule = firm.seen.rules.at("3").terms;
   rule.set_above(1e9);
   rule.clear_to();
@@ -222,6 +224,8 @@ TEST(AnOutageOfManyOwners, TakesSeveralChangesAndTellsEachOnce) {
   EXPECT_EQ(told.size(), kOwners);
   EXPECT_EQ(std::ranges::adjacent_find(told), told.end());
 }
+
+INSTANTIATE_TEST_SUITE_P(Seed, AnOutageOfManyOwners, sim::seeds(4));
 
 TEST(OutageSabotage, OneThatLastsAndIsNotToldIsCaught) {
   TwoOwners firm(1, hide_notices);

@@ -110,6 +110,8 @@ void Alerter::add_alerts(Draft& draft, bool is_due, UnixNanos now) {
     wire::CatalogChange change = with_alerts(draft, most, true, is_due, now);
     if (change.ByteSizeLong() > kMostChangeBytes) continue;
     draft.change = std::move(change);
+    // The rest follow at once.
+    if (most < kMostAlertsAtOnce) progress_at_ = env_.now() - 2 * kProgressPeriod;
     return;
   }
   // Release 0.8.0 wrote pages that leave room for little else as they are moved.
