@@ -44,8 +44,9 @@ void Attachments::start(std::list<Batch>::iterator batch) {
     bytes += places.emplace_back(each.first).second.size() + kBytesBesideAKey;
     return bytes < kQueryBytes;
   };
+  takes_oldest_ = !takes_oldest_;
   while (!waiting_.empty() && bytes < kQueryBytes) {
-    const auto first = readings_.find(waiting_.front());
+    const auto first = readings_.find(takes_oldest_ ? waiting_.back() : waiting_.front());
     for (auto next = first; next != readings_.end() && add(*next);) ++next;
     for (auto next = std::reverse_iterator(first);
          bytes < kQueryBytes && next != readings_.rend() && add(*next);) {

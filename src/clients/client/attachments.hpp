@@ -23,8 +23,9 @@ class Attachments {
   Attachments(Env& env, const Cluster& cluster, std::string_view name)
       : env_(env), archive_(env, cluster, name) {}
 
-  /// Reads that of the entry with that key, unless it has been asked for already. The
-  /// last that was asked for goes first. If no gateway answers, `take` is not called: ask again.
+  /// Reads that of the entry with that key, unless it has been asked for already. Queries
+  /// begin in turn with the last and the first that was asked for, so a crowd holds up no other. If
+  /// no gateway answers, `take` is not called: ask again.
   void read(std::uint64_t revision, const std::string& key, Take take);
 
   /// How many queries have got no whole answer.
@@ -54,6 +55,7 @@ class Attachments {
   std::map<Place, Reading> readings_;
   std::list<Place> waiting_;
   std::list<Batch> batches_;
+  bool takes_oldest_ = true;
   std::uint64_t failures_ = 0;
   Handle starting_;
 };

@@ -20,8 +20,6 @@ using risk::RevisionPtr;
 using users::Action;
 
 constexpr std::size_t kMostShares = 32;
-/// How many of a request's books are being read from the log at once.
-constexpr std::size_t kReadAhead = 2048;
 /// A request that has worked through so many positions lets other work in. A book that is coming
 /// counts as a few.
 constexpr std::size_t kPositionsInASlice = 40'000;
@@ -227,12 +225,14 @@ void RiskApi::gather(const Asker& asker, Version version,
   struct Gathering {
     std::vector<risk::HeadPtr> heads;
     std::vector<RevisionPtr> found;
-    /// The places of those that have yet to be found, or known to be lost. The last goes first.
+    /// The places of those that this pass has yet to look at. The last goes first.
     std::vector<std::size_t> open;
+    /// All are asked for before any is waited for, since a change in the log holds many.
+    std::vector<std::size_t> coming;
   };
   const auto state = std::make_shared<Gathering>();
   read(asker, [=, this, who = asker.who]() -> Step {
-    auto& [heads, found, open] = *state;
+    auto& [heads, found, open, coming] = *state;
     risk::Books& books = service_.books();
     if (heads.empty()) {
       heads = books.readable(who);
@@ -246,18 +246,19 @@ void RiskApi::gather(const Asker& asker, Version version,
     }
     if (heads.empty()) return then({}, {});
     if (awaits_instruments()) return Jobs::Wait{};
-    std::vector<std::size_t> coming;
     std::size_t work = 0;
     const std::size_t slice = service_.is_checking() ? kPositionsBesideRules : kPositionsInASlice;
-    for (; !open.empty() && coming.size() < kReadAhead && work < slice; open.pop_back()) {
+    for (; !open.empty() && work < slice; open.pop_back()) {
       const auto [revision, is_coming] = books.shown_to(who, heads[open.back()], version);
       if (is_coming) coming.push_back(open.back());
       found[open.back()] = revision;
       if (revision && each) each(revision);
       work += revision ? revision->positions.size() : kComingWeight;
     }
-    open.insert(open.end(), coming.rbegin(), coming.rend());
-    if (!open.empty()) return Jobs::Wait{.is_pause = work >= slice};
+    if (!open.empty()) return Jobs::Wait{.is_pause = true};
+    open.assign(coming.rbegin(), coming.rend());
+    coming.clear();
+    if (!open.empty()) return Jobs::Wait{};
     json::array unread;
     for (std::size_t at = 0; at < heads.size(); ++at) {
       // It may have been unshared while others were being read.
