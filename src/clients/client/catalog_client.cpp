@@ -50,8 +50,9 @@ void CatalogClient::follow(std::size_t rank, bool if_small) {
   message.mutable_follow()->set_takes_pieces(true);
   // A lone gateway may have lost its end since the last link, and given revisions anew.
   if (dialers_.keepers() == 1) is_doubted_ = true;
+  message.mutable_follow()->set_if_small(if_small && dialers_.keepers() > 1);
+  if (if_small) gateways_[rank].has_withheld = false;
   if (!is_doubted_) {
-    message.mutable_follow()->set_if_small(if_small);
     message.mutable_follow()->set_log(log_);
     message.mutable_follow()->set_revision(copy_.revision());
   }
@@ -63,7 +64,9 @@ void CatalogClient::receive(std::size_t rank, wire::CatalogMessage message) {
   const std::string before = std::exchange(history_, dialers_.history());
   if (!before.empty() && before != history_) {
     is_doubted_ = true;
-    for (std::size_t each = 0; each < gateways_.size(); ++each) follow(each);
+    for (std::size_t each = 0; each < gateways_.size(); ++each) {
+      if (!gateways_[each].owes_greeting) follow(each);
+    }
   }
   gateways_[rank].probe = std::max(gateways_[rank].probe, message.probe());
   auto& pieces = *gateways_[rank].pieces.mutable_entries();
@@ -78,7 +81,7 @@ void CatalogClient::receive(std::size_t rank, wire::CatalogMessage message) {
   take_news_in_reach();
   const bool may_lack =
       message.has_news() || (message.has_update() && !message.update().is_whole());
-  if (may_lack && is_lacking(gateways_[rank])) follow(rank);
+  if (may_lack && is_lacking(gateways_[rank])) follow(rank, !gateways_[rank].has_withheld);
   fetch_if_lacking();
   settle();
 }
@@ -156,17 +159,24 @@ void CatalogClient::take(const wire::CatalogUpdate& update) {
 /// Whether to ask that gateway for what the copy lacks.
 bool CatalogClient::is_lacking(const Gateway& gateway) const {
   if (gateway.owes_greeting) return false;
-  if (gateway.has_withheld) return is_doubted_;
+  // Only the word of all can take the copy back.
+  if (gateway.has_withheld) {
+    return is_doubted_ && gateway.log == log_ && gateway.revision < copy_.revision();
+  }
   return gateway.log == log_ && (is_doubted_ || gateway.revision > copy_.revision());
 }
 
-/// Of the gateways that have withheld more than the copy has.
+bool CatalogClient::continues_copy(const Gateway& gateway) const {
+  return has_copy() && !is_doubted_ && gateway.log == log_ && gateway.revision <= copy_.revision();
+}
+
+/// Of the gateways that have withheld what the copy lacks.
 std::optional<std::size_t> CatalogClient::best_source() const {
   std::optional<std::size_t> best;
   for (std::size_t rank = 0; rank < gateways_.size(); ++rank) {
     const Gateway& each = gateways_[rank];
     if (!each.has_withheld || each.owes_greeting) continue;
-    if (each.log == log_ && each.revision <= copy_.revision()) continue;
+    if (continues_copy(each)) continue;
     if (!best || gateways_[*best].leads) best = rank;
   }
   return best;
@@ -175,14 +185,12 @@ std::optional<std::size_t> CatalogClient::best_source() const {
 void CatalogClient::fetch_if_lacking() {
   const std::optional<std::size_t> source = best_source();
   if (!source) return;
-  const auto continues_copy = [this](const Gateway& each) {
-    return has_copy() && each.log == log_ && each.revision <= copy_.revision();
-  };
   const auto is_sending = [](const Gateway& each) {
     return each.has_withheld && each.owes_greeting;
   };
   const Gateway& best = gateways_[*source];
-  if (!best.leads && std::ranges::none_of(gateways_, continues_copy) &&
+  if (!best.leads &&
+      std::ranges::none_of(gateways_, std::bind_front(&CatalogClient::continues_copy, this)) &&
       std::ranges::none_of(gateways_, is_sending)) {
     follow(*source, false);
     is_fetching_ = true;
@@ -190,8 +198,8 @@ void CatalogClient::fetch_if_lacking() {
   if (fetch_timer_) return;
   fetch_timer_ = env_.after(kFetchWait, [this, log = best.log, revision = best.revision] {
     fetch_timer_.reset();
-    const bool is_stuck =
-        !std::exchange(is_fetching_, false) && (log != log_ || copy_.revision() < revision);
+    const bool is_stuck = !std::exchange(is_fetching_, false) &&
+                          (is_doubted_ || log != log_ || copy_.revision() < revision);
     if (const auto next = best_source(); next && is_stuck) follow(*next, false);
     fetch_if_lacking();
   });

@@ -95,6 +95,7 @@ class CatalogClient {
   void take(const wire::CatalogNews& news);
   void take(const wire::CatalogUpdate& update);
   bool is_lacking(const Gateway& gateway) const;
+  bool continues_copy(const Gateway& gateway) const;
   std::optional<std::size_t> best_source() const;
   void fetch_if_lacking();
   bool can_take(const wire::CatalogUpdate& update) const;

@@ -73,7 +73,7 @@ Gains& Service::gains() {
 
 void Service::take(const std::vector<std::string>& keys) {
   if (std::exchange(rewinds_, catalog_.rewinds()) != catalog_.rewinds() && parts_) {
-    parts_->books.forget_positions();
+    parts_->books.forget_positions(keys);
     parts_->alerter.start_again();
   }
   const auto is_of_books = [](const std::string& key) {

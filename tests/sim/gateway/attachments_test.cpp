@@ -129,6 +129,43 @@ TEST(FormerBooks, ThatARuleHasYetToComeToAreNotReadFromTheLog) {
   }
 }
 
+TEST(Books, ThatALostEndHasNotChangedStayInMemory) {
+  Shop shop;
+  shop.put_book(5);
+  shop.make(risk::draft_revision("beta", {}, nullptr, nullptr, {{"OLD", 1}}, {}).change);
+  shop.rig.world.run_for(1s);
+  sim::World& world = shop.rig.world;
+  std::map<std::string, sim::DiskImage> backups;
+  for (const auto& [name, gateway] : shop.rig.gateways) {
+    backups[name] = world.machine(name).sim_disk().durable_image();
+  }
+  risk::Books& books = shop.service->books();
+  const auto beta = [&] {
+    world.run_until([&] { return books.fetch(books.head_of("beta")); }, 3s);
+    return books.at(books.head_of("beta")).revision->positions.at(0).value;
+  };
+  const auto trade = [](double value) {
+    wire::Trades trades;
+    trades.add_books()->set_book("beta");
+    *trades.mutable_books(0)->mutable_positions() = risk::pack({{"OLD", value}});
+    wire::CatalogChange change;
+    risk::add_write(change, risk::kTradesPrefix + "a", &trades);
+    return change;
+  };
+  shop.make(trade(2));
+  ASSERT_EQ(beta(), 2);
+  ASSERT_EQ(shop.positions(), 5);
+  for (const auto& [name, backup] : backups) {
+    world.machine(name).kill();
+    world.machine(name).sim_disk().restore(backup);
+    world.machine(name).reboot();
+  }
+  ASSERT_TRUE(world.run_until([&] { return shop.service->catalog().rewinds() > 0; }, 30s));
+  EXPECT_TRUE(books.fetch(books.head_of("alpha")));
+  shop.make(trade(3));
+  EXPECT_EQ(beta(), 3);
+}
+
 TEST(AlertPages, TheOldestGoButForThoseThatADestinationHasYetToTake) {
   Shop shop;
   wire::Alerting alerting;

@@ -465,6 +465,18 @@ TEST_P(Sources, OneFollowerSendsTheCopyAndNoneThatReturnsSendsItAgain) {
   EXPECT_THAT(pieces, testing::IsEmpty());
 }
 
+TEST_P(Sources, OneSendsItAfterABlackout) {
+  const CatalogClient& late = follow(rig, "late");
+  ASSERT_TRUE(catches_up(late));
+  rig.world.run_for(2s);
+  pieces.clear();
+  for (const auto& [name, gateway] : rig.gateways) rig.world.machine(name).lose_power();
+  for (const auto& [name, gateway] : rig.gateways) rig.world.machine(name).reboot();
+  rig.world.run_for(8s);
+  EXPECT_TRUE(catches_up(late));
+  EXPECT_EQ(pieces.size(), 1);
+}
+
 TEST_P(Sources, AnotherIsAskedIfTheFirstFallsSilent) {
   const CatalogClient& late = follow(rig, "late");
   ASSERT_TRUE(rig.world.run_until([&] { return !pieces.empty(); }, 3s));

@@ -70,8 +70,9 @@ class Books {
 
   /// Takes the books and trades among the keys that one update has changed.
   void take(const Catalog& catalog, const std::vector<std::string>& keys);
-  /// The log may have lost its end, and give revisions again.
-  void forget_positions();
+  /// The log may have lost its end, and give revisions again. Call it before take(), with the same
+  /// keys. A book whose entry and trades are as they were has lost nothing.
+  void forget_positions(const std::vector<std::string>& keys);
 
   const Aliases& aliases() const { return aliases_; }
   /// By id.

@@ -328,10 +328,22 @@ void Books::expect(const RevisionPtr& revision) {
   expected_[std::string{revision->head->id()}] = {revision, env_.now()};
 }
 
-void Books::forget_positions() {
-  for (auto& [id, book] : books_) book.built.clear();
-  bases_.clear();
-  formers_.clear();
+void Books::forget_positions(const std::vector<std::string>& keys) {
+  std::set<std::string, std::less<>> ids;
+  for (const std::string& key : keys) {
+    if (key.starts_with(kBookPrefix)) ids.insert(key.substr(kBookPrefix.size()));
+    const auto batch = batch_revisions_.find(key);
+    if (batch == batch_revisions_.end()) continue;
+    for (const auto& own : batches_.at(batch->second).trades->books()) ids.insert(own.book());
+  }
+  for (const std::string& id : ids) {
+    if (const auto book = books_.find(id); book != books_.end()) book->second.built.clear();
+  }
+  const auto is_in_doubt = [&](const auto& each) {
+    return ids.contains(std::string_view(std::get<0>(each.first)).substr(kBookPrefix.size()));
+  };
+  absl::erase_if(bases_, is_in_doubt);
+  absl::erase_if(formers_, is_in_doubt);
 }
 
 /// Such a rule is behind, and would fall further behind if it had to wait for the log.
