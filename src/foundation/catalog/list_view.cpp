@@ -30,6 +30,26 @@ void for_each_run(wire::Result& result, const Positions& known, const auto& visi
   visit(*result.mutable_unknown_symbols(), Run{});
 }
 
+/// A name is two cache misses away, and these overlap only if all are asked for first.
+void prefetch_names(const wire::PackedResult& packed, const wire::ListView& list) {
+  const auto for_each_name = [&](const auto& visit) {
+    std::uint32_t left = 0;
+    std::uint32_t position = 0;
+    for (const std::uint32_t number : packed.positions()) {
+      if (left == 0) {
+        left = number;
+        position = 0;
+        continue;
+      }
+      --left;
+      position += number;
+      if (std::cmp_less(position, list.symbols_size())) visit(list.symbols().data() + position);
+    }
+  };
+  for_each_name([](const std::string* const* name) { __builtin_prefetch(name); });
+  for_each_name([](const std::string* const* name) { __builtin_prefetch(*name); });
+}
+
 std::uint32_t position_of(const std::string& name, const Names& symbols) {
   const auto found = std::lower_bound(symbols.begin(), symbols.end(), name);
   invariant(found != symbols.end() && *found == name, "a result names only its list's symbols");
@@ -179,6 +199,7 @@ wire::Result& unpack(const wire::ListResult& stored, const wire::ListView& list,
   };
   require(stored.definition() == list.definition() && packed.ParseFromString(stored.packed()));
   wire::Result& result = *packed.mutable_rest();
+  prefetch_names(packed, list);
   int next = 0;
   const auto take = [&] {
     require(next < packed.positions_size());
