@@ -139,12 +139,18 @@ const Channel* Audience::channel_of(const Row& row, const Bulletin& bulletin) {
 bool Audience::serve_next() {
   if (review_by_ && (due_.empty() || *review_by_ <= due_.begin()->first)) review_lists();
   if (due_.empty()) return false;
-  const auto [row, round] = due_.begin()->second;
+  // Threads serve the views in the same order, and one that encodes a result may lose its core.
+  auto turn = std::ranges::find_if(due_, [](const auto& each) {
+    const WatchPtr& watch = each.second.first->watch;
+    return !watch || !watch->topic.is_changing();
+  });
+  if (turn == due_.end()) turn = due_.begin();
+  const auto [row, round] = turn->second;
   const bool is_urgent = round == &row->result;
   if (!is_urgent && round->at == 0) row->quiet_until = Instant::max();
   const Seat* seat = row->seats[round->at++];
   if (round->at == row->seats.size()) {
-    due_.erase(due_.begin());
+    due_.erase(turn);
     if (const auto again = std::exchange(*round, {}).again) begin(*row, *round, *again);
   }
   if (seat != nullptr) seat->wake(is_urgent);

@@ -27,6 +27,7 @@ void LiveTopic::queue(Change change) {
 ListTopicPtr LiveTopic::read() {
   const std::scoped_lock lock{reading_};
   if (!has_queued_) return topic_;
+  is_changing_.store(true, std::memory_order_relaxed);
   {
     const std::scoped_lock briefly{queuing_};
     taken_.swap(queued_);
@@ -36,6 +37,7 @@ ListTopicPtr LiveTopic::read() {
   ListTopic& topic = own(topic_);
   for (const Change& change : taken_) change(topic);
   taken_.clear();
+  is_changing_.store(false, std::memory_order_relaxed);
   return topic_;
 }
 

@@ -56,6 +56,8 @@ class LiveTopic {
 
   void queue(Change change);
   bool has_queued() const { return has_queued_; }
+  /// Whether another thread is making changes, so that read() would wait.
+  bool is_changing() const { return is_changing_.load(std::memory_order_relaxed); }
 
   /// With all changes made, and it stays as it is. Null before the first change. While it is held,
   /// a change costs a copy.
@@ -66,6 +68,7 @@ class LiveTopic {
   std::mutex reading_;
   ListTopicPtr topic_;
   std::vector<Change> taken_;
+  std::atomic<bool> is_changing_ = false;
 
   std::mutex queuing_;
   std::vector<Change> queued_;
