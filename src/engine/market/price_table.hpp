@@ -38,6 +38,8 @@ class PriceTable {
   static constexpr std::size_t kMaxGapBytes = 4 << 20;
   /// As much as all listed symbols may take, since a whole market can close at once.
   static constexpr std::size_t kMaxQuietTurnBytes = Listings::kMaxListedBytes;
+  /// What a quote can add to open_bytes(): a price, a window and a twin's number.
+  static constexpr std::size_t kMostOpenBytesPerQuote = 72;
 
   explicit PriceTable(wire::Settings settings);
   explicit PriceTable(const wire::BookState& state);
@@ -55,6 +57,9 @@ class PriceTable {
   const SymbolTable& symbols() const { return symbols_; }
 
   const Listings& listings() const { return listings_; }
+  /// How many instruments have a price from the last 300 steps, or `max_gap` if that is more. Those
+  /// that are forgotten count too, so this depends on no window and no reach.
+  std::uint32_t count_quoted() const;
   const Universe& universe() const { return universe_; }
   const MarketHours& hours() const { return hours_; }
 

@@ -13,8 +13,10 @@ bool is_passed_on(std::size_t from, const wire::LogMessage& message) {
 
 class PassingOn : public testing::TestWithParam<std::uint64_t> {
  protected:
-  void start(std::size_t queued_bytes) {
-    cluster.emplace(GetParam(), 5, Config{.trial = 1h, .queued_bytes = queued_bytes});
+  void start(std::size_t queued_bytes, std::size_t busy_bytes_per_s = Config{}.busy_bytes_per_s) {
+    cluster.emplace(
+        GetParam(), 5,
+        Config{.trial = 1h, .queued_bytes = queued_bytes, .busy_bytes_per_s = busy_bytes_per_s});
     cluster->audit_share = 0.05;
     cluster->load_period = 2ms;
     leader = cluster->settle();
@@ -53,6 +55,16 @@ TEST_P(PassingOn, HalvesWhatTheLeaderSendsAndNothingIsRejected) {
   EXPECT_NEAR(copies(), 2, 0.1);
   EXPECT_EQ(rejections, 0);
   EXPECT_TRUE(cluster->converges(100ms));
+}
+
+TEST_P(PassingOn, GoesOnWithoutAQueueWhileMuchIsTaken) {
+  start(1 << 30, 20'000);
+  cluster->world().run_for(1s);
+  EXPECT_NEAR(copies(), 2, 0.1);
+  cluster->load_period = 20ms;
+  cluster->world().run_for(2500ms);
+  EXPECT_NEAR(copies(), 4, 0.2);
+  EXPECT_EQ(rejections, 0);
 }
 
 TEST_P(PassingOn, ComesAndGoesWithTheQueueAndNothingIsRejected) {
@@ -101,6 +113,26 @@ TEST_P(PassingOn, AHandOverWorksThoughItsInvitationOvertakesWhatIsPassedOn) {
   tamper = nullptr;
   EXPECT_TRUE(cluster->world().run_until(
       [&] { return cluster->leader().value_or(leader) != leader; }, 50ms));
+}
+
+TEST_P(PassingOn, NewsOfACommitDoesNotWaitForEntriesThatAreWithACarrier) {
+  start(0);
+  cluster->load_period.reset();
+  cluster->world().run_for(100ms);
+  cluster->network().conditions = {.min_delay = 2ms, .max_delay = 2ms};
+  const Index first = cluster->append(leader);
+  tamper = [&](std::size_t from, std::size_t, wire::LogMessage& message) {
+    return !is_passed_on(from, message) || message.append().previous().index() < first;
+  };
+  cluster->world().run_for(1ms);
+  const Index second = cluster->append(leader);
+  cluster->world().run_for(25ms);
+  int waiting = 0;
+  for (std::size_t rank = 0; rank < 5; ++rank) {
+    EXPECT_GE(cluster->status(rank).applied, first) << rank;
+    waiting += cluster->status(rank).applied < second ? 1 : 0;
+  }
+  EXPECT_EQ(waiting, 2);
 }
 
 TEST_P(PassingOn, LeavesOutFollowersOfAnEarlierRelease) {

@@ -27,8 +27,8 @@ class FeedService {
   /// Dials the leader as a producer would. Returns null unless another gateway is known to lead.
   using DialLeader = std::function<std::unique_ptr<Dialer>(Dialer::Handlers)>;
 
-  FeedService(Env& env, const log::ReplicatedLog& log, const Ledger& committed,
-              const ClusterClock& clock, DialLeader dial_leader)
+  FeedService(Env& env, log::ReplicatedLog& log, const Ledger& committed, const ClusterClock& clock,
+              DialLeader dial_leader)
       : env_(env),
         log_(log),
         committed_(committed),
@@ -102,6 +102,10 @@ class FeedService {
     std::int64_t stamp_lead_ms = 0;
     Instant stamped_at;
     bool paused = false;
+    /// That of its last OpenLine, in any term. The next may be behind batches for the last leader.
+    std::string line;
+    /// When its link was last looked at, if that had input waiting.
+    std::optional<Instant> unread_at;
     /// Since when it has been paused and told nothing, and the newest version then.
     Instant held_since;
     Version held_at;
@@ -109,24 +113,25 @@ class FeedService {
 
   /// Whether any connection has this run open.
   bool is_connected(const Leader::Session& run) const;
-  void receive(Producer& producer, const wire::Message& outer);
+  void receive(Producer& producer, wire::Message& outer);
   void open(Producer& producer);
   void open_waiting(Producer& producer);
   void refuse(Producer& producer, const Error& error) const;
   void send_refusal_if_due(Producer& producer) const;
   void forward(Producer& producer);
-  void take(Producer& producer, const wire::Batch& batch);
+  void take(Producer& producer, wire::Batch& batch);
   void tell_time(Producer& producer, const wire::ClockCheck& check) const;
   void answer_split(Producer& producer) const;
   void regulate(Producer& producer);
   void acknowledge(Producer& producer);
   void acknowledge_twin(Producer& producer, const wire::LineState& line);
+  void time_unread(Producer& producer) const;
   void reassure(Producer& producer) const;
   void send_receipt(Producer& producer, const wire::LineState& line, wire::Receipt receipt);
   void announce(Producer& producer) const;
 
   Env& env_;
-  const log::ReplicatedLog& log_;
+  log::ReplicatedLog& log_;
   const Ledger& committed_;
   const ClusterClock& clock_;
   DialLeader dial_leader_;

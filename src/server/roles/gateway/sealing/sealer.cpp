@@ -29,11 +29,10 @@ Duration max_wait(const wire::Settings& settings) {
 /// The version to seal next, of those up to `frontier`. Nothing precedes the first quote. Empty
 /// windows are left to a later version's range, unless they closed shortly before `present`.
 std::optional<Version> next_version(const Ledger& ledger, Version frontier, UnixNanos present) {
-  const PriceTable& book = ledger.book();
-  if (frontier <= book.sealed()) return std::nullopt;
-  Version version = book.first_open().value_or(Version::max());
-  if (book.sealed() != Version{}) {
-    version = std::min(version, first_version(present - Sealer::kLiveEmptyAge, book.sealed(),
+  if (frontier <= ledger.sealed()) return std::nullopt;
+  Version version = ledger.first_open().value_or(Version::max());
+  if (ledger.sealed() != Version{}) {
+    version = std::min(version, first_version(present - Sealer::kLiveEmptyAge, ledger.sealed(),
                                               wire::step_of(ledger.settings())));
   }
   return version <= frontier ? std::optional{version} : std::nullopt;
@@ -59,8 +58,8 @@ bool has_sent_nothing(const wire::LineState& line) {
 /// far on quotes that are not believed, and then it cannot wait for their line.
 bool is_overfull(const Ledger& ledger) {
   return Sealer::is_bursting(ledger) ||
-         ledger.book().open_prices() >
-             2 * Sealer::kMaxOpenPrices + ledger.lines().size() * kMaxBatchQuotes;
+         ledger.has_open_prices_over(2 * Sealer::kMaxOpenPrices +
+                                     ledger.lines().size() * kMaxBatchQuotes);
 }
 
 UnixNanos newest_arrival(const Ledger& ledger) {
@@ -80,30 +79,25 @@ bool have_all_spoken(const Ledger& ledger, const std::map<std::string, LineWatch
 }  // namespace
 
 bool Sealer::is_full(const Ledger& ledger) {
-  const PriceTable& book = ledger.book();
-  return book.open_prices() > kMaxOpenPrices || book.is_crowded() ||
-         (book.first_open() && ledger.open_bytes() > budget::kOpenBytesWhenFull);
+  return ledger.has_open_prices_over(kMaxOpenPrices) || ledger.is_crowded() ||
+         (ledger.first_open() && ledger.has_open_bytes_over(budget::kOpenBytesWhenFull));
 }
 
 bool Sealer::has_no_room_for(const Ledger& ledger, const wire::LineState& line) {
-  return is_full(ledger) || ledger.book().open_windows() > kMaxOpenWindows ||
-         has_many_notes(line, ledger.book());
+  return is_full(ledger) || ledger.has_open_windows_over(kMaxOpenWindows) ||
+         (has_many_notes(line) && ledger.first_open());
 }
 
 bool Sealer::is_bursting(const Ledger& ledger) {
-  return ledger.book().first_open() && ledger.open_bytes() > budget::kOpenBytes;
+  return ledger.first_open() && ledger.has_open_bytes_over(budget::kOpenBytes);
 }
 
 Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clock) {
   const wire::Settings& settings = ledger.settings();
-  if (!inherited_until_) inherited_until_ = std::min(newest_arrival(ledger), clock);
+  if (!inherited_until_) inherit(ledger, now, clock);
   // Waits run from when the clock passes too, or a line with a fast clock would shut out the rest.
   const Front front = observe_lines(ledger, now, clock);
-  // Idleness is not stored. If no line had anything to send again, the lull was no outage.
-  if (now < leading_since_ + kHiccup && newest_arrival(ledger) <= *inherited_until_ &&
-      have_all_spoken(ledger, watches_)) {
-    inherited_until_ = clock - (now - leading_since_);
-  }
+  note_lulls(ledger, now, clock);
   const Version closed = version_at(clock, settings);
   const Version frontier = std::min(front.passed, closed);
   // A delayed feed that is quiet gets a version for each empty window, as a timely one does.
@@ -114,7 +108,7 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
     if (front.passed <= closed) return {};
     return {.wait = closed + wire::step_of(settings) - clock};
   }
-  invariant(ledger.book().sealed() < *version && *version <= clock,
+  invariant(ledger.sealed() < *version && *version <= clock,
             "a version is sealed once, and never before the clock has reached it");
 
   const Window window = Window{.version = *version,
@@ -141,6 +135,36 @@ Sealer::Decision Sealer::decide(const Ledger& ledger, Instant now, UnixNanos clo
   }
   while (!passages_.empty() && passages_.front().version <= *version) passages_.pop_front();
   return {.seal = std::move(seal)};
+}
+
+/// The log does not say why a line is behind. If it has missed no seal, the last leader may have
+/// been the cause.
+void Sealer::inherit(const Ledger& ledger, Instant now, UnixNanos clock) {
+  inherited_until_ = std::min(newest_arrival(ledger), clock);
+  any_heard_at_ = now - (clock - *inherited_until_);
+  for (const auto& [name, line] : ledger.lines()) {
+    if (lag_of(line) <= lag_limit(ledger.settings()) || reached_time(line) > clock) continue;
+    watch(line, ledger.settings(), now).note_unread(now - (clock - reached_time(line)), now);
+  }
+}
+
+/// Idleness is not stored. While no line has had anything to send again, the time since the last
+/// stored quote was no outage to those that have spoken.
+void Sealer::note_lulls(const Ledger& ledger, Instant now, UnixNanos clock) {
+  if (now >= leading_since_ + kHiccup || newest_arrival(ledger) > *inherited_until_) return;
+  for (auto& [name, watch] : watches_) {
+    if (!watch.closed_at()) watch.note_lull();
+  }
+  if (have_all_spoken(ledger, watches_)) inherited_until_ = clock - (now - leading_since_);
+}
+
+/// A long silence of all lines at once is taken for the gateway's, or its network's.
+void Sealer::note_outage(Instant now) {
+  Instant heard_at = leading_since_;
+  for (const auto& [name, watch] : watches_) heard_at = std::max(heard_at, watch.heard_at());
+  const Instant before = std::exchange(any_heard_at_, heard_at);
+  if (heard_at - kHistoryPatience <= before) return;
+  for (auto& [name, watch] : watches_) watch.note_unread(before, now);
 }
 
 /// Once it has given up on them, it waits again only after the slowest has moved. It gives up a
@@ -180,7 +204,7 @@ bool Sealer::gives_up_on_results(const Ledger& ledger, Version version, Instant 
     }
   }
   if (!holds_up_a_line || now < *owed_since_ + kOwedPatience) return false;
-  given_up_until_ = ledger.book().last_open();
+  given_up_until_ = ledger.last_open();
   return true;
 }
 
@@ -222,6 +246,11 @@ Sealer::Window Sealer::Window::after(Instant held_until, const wire::Settings& s
 void Sealer::start_afresh(Instant now) {
   held_until_ = now;
   for (auto& [name, watch] : watches_) watch.note_held_up(now, kTurnsPerLine * watches_.size());
+}
+
+void Sealer::note_unread(const std::string& line, Instant since, Instant now) {
+  if (const auto found = watches_.find(line); found != watches_.end())
+    found->second.note_unread(since, now);
 }
 
 void Sealer::note_new_run(const std::string& line) {
@@ -280,29 +309,28 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     return !entry.first.empty() && !ledger.find_line(entry.first);
   });
   const wire::Settings& settings = ledger.settings();
-  const PriceTable& book = ledger.book();
-  Front front{.passed = std::max(is_full(ledger) ? *book.first_open() : Version{},
+  Front front{.passed = std::max(is_full(ledger) ? *ledger.first_open() : Version{},
                                  ledger.lines().left_passed())};
   front.passed = std::max(front.passed, left_passed_);
   overdue_ = version_at(clock - lag_limit(settings), settings);
   const bool is_live =
-      ledger.lines().is_live() && clock < book.sealed() + wire::step_of(settings) + kLongMemory;
+      ledger.lines().is_live() && clock < ledger.sealed() + wire::step_of(settings) + kLongMemory;
   bool any_timely = false;
   bool any_blank = false;
   bool any_unheard = false;
   starves_a_line_ = false;
-  const Version sealed_by_main = settings.site().empty() ? book.sealed() : elsewhere_.sealed;
+  const Version sealed_by_main = settings.site().empty() ? ledger.sealed() : elsewhere_.sealed;
   note_backlog({}, elsewhere_.backlog_since, sealed_by_main, clock);
   for (const auto& [name, line] : ledger.lines()) {
     LineWatch& seen = watch(line, settings, now);
     if (timely_since_) seen.note_timely_line();
-    if (has_no_room_for(ledger, line) && seen.passed() >= *book.first_open()) {
+    if (has_no_room_for(ledger, line) && seen.passed() >= *ledger.first_open()) {
       seen.excuse(now);
       starves_a_line_ |= !line.ended() && !is_backfilling(line);
     }
     note_backlog(name, to_time(line.timing().backlog_ns()), sealed_by_main, clock);
     // A site that has neither a running line nor a price to seal stands still.
-    if (line.run() != 0 && (!line.ended() || book.first_open())) {
+    if (line.run() != 0 && (!line.ended() || ledger.first_open())) {
       front.passed = std::max(front.passed, elsewhere_.passed);
       any_timely |= elsewhere_.is_timely && elsewhere_.passed >= overdue_;
     }
@@ -321,6 +349,7 @@ Sealer::Front Sealer::observe_lines(const Ledger& ledger, Instant now, UnixNanos
     if (is_timely(seen)) timely_heard_at_ = std::max(timely_heard_at_, seen.heard_at());
     any_timely |= is_timely(seen);
   }
+  note_outage(now);
   // The main log hears such a run through its site, and waits. Only a seal gives up the other line.
   if (any_blank && any_unheard && !settings.site().empty() && !front.passed_idle) {
     front.passed_idle = elsewhere_.passed;
@@ -437,7 +466,7 @@ Instant Sealer::wait_for_line(const wire::LineState& line, const Ledger& ledger,
   Instant until = is_expected ? wait_for_declared(line, window) : kNoWait;
   if (watch.state() == State::kEnded) return until;
 
-  const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.book().sealed();
+  const bool is_back = watch.state() == State::kTimely && watch.passed() >= ledger.sealed();
   if (line.misses() < (line.has_site() ? 1 : kMissesTolerated) || is_back) {
     until = std::max(until, window.passed_at + max_wait(settings));
   }
@@ -454,7 +483,10 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
   if (starves_a_line_ && was_missing && reached_time(line) < ledger.sealed()) return kNoWait;
   // A line is not blamed for a silence that it shared with every other line, or with the gateway.
   Instant heard_at = watch.heard_at();
-  if (!was_missing) heard_at = std::max(heard_at, window.is_old ? window.passed_at : window.afresh);
+  if (!was_missing) {
+    heard_at = std::max(
+        {heard_at, window.is_old ? window.passed_at : window.afresh, watch.unread_until()});
+  }
 
   // History whose quotes are all late changes nothing of this window by going on.
   const bool is_late = line.reached_ns() != 0 &&
@@ -503,13 +535,19 @@ Instant Sealer::wait_for_progress(const wire::LineState& line, const Ledger& led
   // as long again as the window had waited by then, or longer if it is catching up too. What it
   // waited while the last leader stored quotes was no outage, unless that one had prolonged it too.
   const Instant since = std::max(*timely_since_, window.afresh);
-  const Instant stored_at = std::max(window.instant_of(*inherited_until_), window.closed_at);
+  const Instant stored_at = std::max(
+      watch.had_lull() ? leading_since_ : window.instant_of(*inherited_until_), window.closed_at);
   const bool was_prolonged = stored_at > window.closed_at + limit + kHiccup;
   const Instant outage_at = was_prolonged ? window.closed_at : stored_at;
   Instant limit_at =
       std::max(window.closed_at + limit, since + std::min(since - outage_at, kHistoryPatience));
   if (watch.state() == State::kRecovering) {
     limit_at = std::max(limit_at, *timely_since_ + kLongMemory / 2);
+  }
+  // However long that takes, it may make up the lag that the cluster has caused.
+  if (!was_missing && !is_late && line.reached_ns() != 0) {
+    const UnixNanos reached = std::min<UnixNanos>(reached_time(line), window.version);
+    limit_at = std::max(limit_at, window.instant_of(reached) + limit + watch.excused_lag());
   }
   return std::min(until, limit_at);
 }

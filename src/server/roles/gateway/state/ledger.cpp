@@ -7,7 +7,6 @@
 #include <iterator>
 
 #include "base/error.hpp"
-#include "market/quote_codec.hpp"
 #include "roles/gateway/state/budget.hpp"
 #include "wire/settings.hpp"
 
@@ -80,7 +79,23 @@ bool Ledger::fits_checkpoint() const {
          budget::kBacklogBytes + budget::kCursorsBytes + budget::kCatalogBytes;
 }
 
-void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked) {
+bool Ledger::has_open_prices_over(std::size_t limit) const {
+  return keeper_.open_at_most().prices > limit && book().open_prices() > limit;
+}
+
+bool Ledger::has_open_windows_over(std::size_t limit) const {
+  return keeper_.open_at_most().windows > limit && book().open_windows() > limit;
+}
+
+bool Ledger::has_open_bytes_over(std::size_t limit) const {
+  return (keeper_.open_at_most().bytes + site_.bytes()) * weight_ > limit && open_bytes() > limit;
+}
+
+bool Ledger::is_crowded() const {
+  return symbols().in_use() > Listings::kMaxListed && book().is_crowded();
+}
+
+void Ledger::apply(const wire::Record& record, std::optional<QuoteBatch> unpacked) {
   invariant(is_started() || record.has_settings(), "the log starts with its settings");
   require_record_format("record", record.format());
   format_ = std::max(format_, record.format());
@@ -95,8 +110,8 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
     case wire::Record::kRun:
       return start_run(record.run());
     case wire::Record::kQuotes:
-      if (!unpacked) unpack_quotes(record.quotes().packed(), kMaxSymbols, unpacked.emplace());
-      return take_quotes(record.quotes(), std::move(*unpacked));
+      return apply(record.quotes(),
+                   unpacked ? *unpacked : QuoteBatch::unpack(record.quotes().packed()));
     case wire::Record::kSeal:
       keeper_.queue(PriceKeeper::kQuotesWorthWaking + record.seal().returns_size(),
                     [record = record](LogStepper& stepper) { stepper.apply(record); });
@@ -123,8 +138,7 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
     case wire::Record::kCatalog: {
       wire::CatalogChange change;
       invariant(change.ParseFromString(record.catalog()), "a change to the catalog parses");
-      catalog_update_ = catalog_.apply(change, sealed_);
-      return lists_.add(catalog_update_, catalog_);
+      return apply_decided(record, catalog_.effect_of(std::move(change), sealed_));
     }
     case wire::Record::kLists:
       return lists_.add_batch(record.lists());
@@ -135,9 +149,12 @@ void Ledger::apply(const wire::Record& record, std::optional<std::vector<Quote>>
   }
 }
 
-void Ledger::apply(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
-  keeper_.stepper().apply(record, quotes);
-  note_quotes(record, quotes);
+void Ledger::apply(const wire::QuotesRecord& record, const QuoteBatch& quotes) {
+  site_.take(record.line(), quotes, sealed_, settings());
+  lines_.take(record, quotes, sealed_, settings());
+  twins_.take(record, quotes, lines_);
+  if (!record.cursor().empty()) ++cursors_;
+  keeper_.queue(record, quotes);
 }
 
 void Ledger::start_run(const wire::RunRecord& record) {
@@ -149,19 +166,13 @@ void Ledger::start_run(const wire::RunRecord& record) {
   ++run_serial_;
 }
 
-void Ledger::take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes) {
-  note_quotes(record, quotes);
-  const std::size_t size = quotes.size();
-  keeper_.queue(size, [record = record, quotes = std::move(quotes)](LogStepper& stepper) {
-    stepper.apply(record, quotes);
-  });
-}
-
-void Ledger::note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes) {
-  site_.take(record.line(), quotes, sealed_, settings());
-  lines_.take(record, quotes, sealed_, settings());
-  twins_.take(record, quotes, lines_);
-  if (!record.cursor().empty()) ++cursors_;
+void Ledger::apply_decided(const wire::Record& record, Catalog::Effect effect) {
+  invariant(effect.outcome().sealed() == count(sealed_),
+            "a change follows the same seal everywhere");
+  format_ = std::max(format_, record.format());
+  catalog_.take(effect);
+  catalog_update_ = std::move(effect);
+  lists_.add(catalog_update_, catalog_);
 }
 
 wire::Step Ledger::seal(Version version, std::span<const std::string> missing_lines,
@@ -172,7 +183,7 @@ wire::Step Ledger::seal(Version version, std::span<const std::string> missing_li
   sealed_ = version;
   step.set_in_turn(in_turn);
   if (format_ >= wire::kFormat8) {
-    clock_.stamp(step, book().listings().count_quoted(version, step.settings()));
+    clock_.stamp(step, book().count_quoted());
   } else if (format_ >= 7) {
     clock_.stamp(step);
   }

@@ -52,10 +52,13 @@ class Ledger {
   void use_lane(Env& env) { keeper_.use_lane(env); }
 
   /// Throws Error for a record in a newer format. `unpacked` are its quotes, if they are at hand.
-  void apply(const wire::Record& record, std::optional<std::vector<Quote>> unpacked = {});
+  void apply(const wire::Record& record, std::optional<QuoteBatch> unpacked = {});
 
-  /// For the leader, which has the quotes unpacked already.
-  void apply(const wire::QuotesRecord& record, std::span<const Quote> quotes);
+  /// The same for a record of quotes, which need not be packed yet.
+  void apply(const wire::QuotesRecord& record, const QuoteBatch& quotes);
+
+  /// The same for a record with a change to the catalog, whose effect has been worked out.
+  void apply_decided(const wire::Record& record, Catalog::Effect effect);
 
   /// For the leader: seals a version, and returns the step for its record.
   wire::Step seal(Version version, std::span<const std::string> missing_lines, UnixNanos sealed_at,
@@ -68,8 +71,17 @@ class Ledger {
 
   /// False until the first record, which holds the settings. Until then there is no book.
   bool is_started() const { return settings_.has_value(); }
-  /// It waits for the lane, if there is one. The next two never do.
+  /// It waits for the lane, if there is one, so it is not for what is done at every batch.
   const PriceTable& book() const { return keeper_.stepper().book(); }
+  /// These tell exactly what the book would. A leader's wait for the lane only near the limit.
+  const SymbolTable& symbols() const { return keeper_.symbols(); }
+  std::optional<Version> first_open() const { return keeper_.open_at_most().first; }
+  Version last_open() const { return keeper_.open_at_most().last; }
+  bool has_open_prices_over(std::size_t limit) const;
+  bool has_open_windows_over(std::size_t limit) const;
+  bool has_open_bytes_over(std::size_t limit) const;
+  bool is_crowded() const;
+
   const wire::Settings& settings() const { return *settings_; }
   Version sealed() const { return sealed_; }
   /// The log's active format: that of its newest record. Checkpoints and all rules go by it.
@@ -92,7 +104,7 @@ class Ledger {
 
   const Catalog& catalog() const { return catalog_; }
   /// The effect of the last change to it that was applied.
-  const wire::CatalogUpdate& catalog_update() const { return catalog_update_; }
+  const Catalog::Effect& catalog_update() const { return catalog_update_; }
 
   const ListTable& lists() const { return lists_; }
   const ResultTable& results() const { return results_; }
@@ -109,8 +121,6 @@ class Ledger {
  private:
   void start_run(const wire::RunRecord& record);
   void name_holes(wire::Step& step) const;
-  void take_quotes(const wire::QuotesRecord& record, std::vector<Quote> quotes);
-  void note_quotes(const wire::QuotesRecord& record, std::span<const Quote> quotes);
   void note_seal(wire::Step step, std::uint32_t format);
   void note_gaps(const wire::Step& step);
   void note_misses(wire::Step& step);
@@ -130,7 +140,7 @@ class Ledger {
   SiteTable site_;
   std::map<std::string, wire::LineClaims> claims_;
   Catalog catalog_;
-  wire::CatalogUpdate catalog_update_;
+  Catalog::Effect catalog_update_;
   ListTable lists_;
   std::size_t weight_ = 1;
   /// How far back each of the newest committed steps reaches, for as long as they are `in_turn`.
