@@ -23,7 +23,8 @@ LiveMarket::LiveMarket(Env& env, const Cluster& cluster, const std::string& name
       lists_(env, cluster, name,
              {.on_result = [this](const wire::Result& result) { take(result); },
               .on_rewind = [this] { rewind_lists(); },
-              .judges_age = false},
+              .judges_age = false,
+              .can_wait = true},
              kRecentListResults),
       listings_(env, lists_.archive(), [this] { handlers_.on_news(); }) {}
 

@@ -12,6 +12,8 @@ constexpr std::size_t kFrameBytes = 256 << 10;
 /// A greeting is sent in pieces, so that the loop goes on acknowledging quotes.
 constexpr std::size_t kGreetingBytes = 512 << 10;
 constexpr Duration kGreetingPause = 3ms;
+/// A close's last results have left for the screens by then.
+constexpr Duration kLastResultsLead = 5ms;
 
 }  // namespace
 
@@ -38,6 +40,7 @@ void ListRelay::Follower::take(const wire::ListFollow& request) {
     throw Error("a node follows at most {} list views", kMaxFollowed);
   }
   serial_ = request.serial();
+  can_wait_ = request.can_wait();
   if (request.stands_by()) {
     held_from_ = held_from_.value_or(relay_.committed_.key() + 1);
   } else if (held_from_) {
@@ -92,21 +95,28 @@ void ListRelay::Follower::greet() {
   if (!ungreeted_.empty()) relay_.greet_soon();
 }
 
-/// Sends the unsent results and `rest` in one frame.
-void ListRelay::Follower::flush(wire::ListMessage rest) {
+/// Puts the unsent results and `rest` in one frame.
+void ListRelay::Follower::end_frame(wire::ListMessage rest) {
   if (!unsent_.empty()) rest.mutable_committed()->set_decided_at_ns(decided_at_ns_);
   rest.AppendToString(&unsent_);
   if (unsent_.empty()) return;
   wire::Message message;
   message.mutable_lists()->swap(unsent_);
-  link_.send(message);
+  frames_.push_back(wire::encode(message));
   message.mutable_lists()->swap(unsent_);
   unsent_.clear();
 }
 
-/// Flushes, and says how far this gateway has come.
+void ListRelay::Follower::flush(wire::ListMessage rest) {
+  end_frame(std::move(rest));
+  for (wire::Frame& frame : frames_) link_.send(std::move(frame));
+  frames_.clear();
+}
+
+/// Flushes, and says how far this gateway has come. One who waits is told that by no gateway, since
+/// its sources would then seem to be behind.
 void ListRelay::Follower::report() {
-  const std::int64_t next_key = relay_.committed_.key() + 1;
+  const std::int64_t next_key = waits() ? reported_.next_key() : relay_.committed_.key() + 1;
   wire::ListMessage rest;
   if (serial_ != 0 && relay_.was_current_ && ungreeted_.empty() &&
       (reported_.next_key() != next_key || reported_.serial() != serial_ ||
@@ -116,7 +126,7 @@ void ListRelay::Follower::report() {
     reported_.set_leads(relay_.leads_);
     *rest.mutable_progress() = reported_;
   }
-  flush(std::move(rest));
+  if (rest.has_progress() || !waits()) flush(std::move(rest));
 }
 
 void ListRelay::Topic::fold() {
@@ -134,6 +144,7 @@ void ListRelay::Topic::fold() {
 void ListRelay::publish(const std::string& serialized) {
   const StoredBatch batch(serialized);
   trace::mark(trace::Point::kListCommitted, batch.results.size());
+  follow_rush(batch);
   const bool is_source = std::ranges::any_of(
       followers_, [](const Follower* it) { return !it->views_.empty() && !it->held_from_; });
   for (const StoredBatch::Result& result : batch.results) topics_.prefetch(result.view);
@@ -145,7 +156,6 @@ void ListRelay::publish(const std::string& serialized) {
     topic.definition = result.definition;
     topic.decided_at_ns = batch.decided_at_ns;
     topic.previous_key = std::exchange(topic.key, committed_.key());
-    newest_version_ = std::max(newest_version_, result.version);
     if (!is_source) continue;
     for (Reader& reader : topic.readers) {
       if (reader.is_greeted && !reader.follower->held_from_) queue(result.view, topic, reader);
@@ -161,13 +171,32 @@ void ListRelay::publish(const std::string& serialized) {
   });
 }
 
+void ListRelay::follow_rush(const StoredBatch& batch) {
+  const auto end_after = [this](Duration wait) {
+    rush_ = env_.after(wait, [this] {
+      rush_.reset();
+      for (Follower* follower : followers_) follower->report();
+    });
+  };
+  const std::size_t views = committed_.definitions().size();
+  for (const StoredBatch::Result& result : batch.results) {
+    if (result.version < newest_version_) continue;
+    if (std::exchange(newest_version_, result.version) < result.version) {
+      newest_results_ = 0;
+      const Duration age = to_time(batch.decided_at_ns) - to_version(result.version);
+      if (!rush_ && age >= 0s && age < kRush) end_after(kRush - age);
+    }
+    if (++newest_results_ == views && rush_) end_after(kLastResultsLead);
+  }
+}
+
 void ListRelay::queue(std::string_view view, const Topic& topic, Reader& reader) const {
   Follower& follower = *reader.follower;
   const std::uint64_t before = std::exchange(reader.definition, topic.definition);
   // A follower keeps one definition of a view, and reads a frame's definitions first.
   if ((before != topic.definition && before != 0) || follower.unsent_.size() > kFrameBytes ||
       follower.decided_at_ns_ != topic.decided_at_ns) {
-    follower.flush();
+    follower.waits() ? follower.end_frame() : follower.flush();
   }
   follower.decided_at_ns_ = topic.decided_at_ns;
   follower.unsent_ += topic.last();
@@ -188,6 +217,7 @@ void ListRelay::greet_soon() {
 void ListRelay::restart() {
   was_current_ = false;
   first_version_ = newest_version_ = 0;
+  rush_.reset();
   for (auto& [view, topic] : topics_) {
     topic = {.readers = std::move(topic.readers)};
     for (Reader& reader : topic.readers) reader = {reader.follower};

@@ -18,9 +18,15 @@ namespace comove {
 /// Passes the committed results of list views on to those who follow them, and never unpacks one. A
 /// result is encoded once, and then only copied for each follower that it is due to. An edit is
 /// made whole only for one who may lack what it edits.
+///
+/// Three in five of the copies are for judges and rules. Those are put off while a close's results
+/// are on their way to the screens. See journal/screens-first.md.
 class ListRelay {
  public:
   static constexpr std::size_t kMaxFollowed = 4 * lists::kMaxViews;
+  /// A follower that can wait does so until every view has its result, but not for those that are
+  /// logged this long after their close.
+  static constexpr Duration kRush = 150ms;
 
   /// One caller's part. The relay and the link outlive it.
   class Follower {
@@ -39,6 +45,8 @@ class ListRelay {
     void stop(const std::string& view);
     void owe_greeting(const std::string& view, std::int64_t has_before);
     void greet();
+    bool waits() const { return can_wait_ && relay_.rush_; }
+    void end_frame(wire::ListMessage rest = {});
     void flush(wire::ListMessage rest = {});
     void report();
 
@@ -50,7 +58,10 @@ class ListRelay {
     /// While it stands by: the first key that was held back.
     std::optional<std::int64_t> held_from_;
     std::uint64_t serial_ = 0;
+    bool can_wait_ = false;
     wire::ListProgress reported_;
+    /// They come before `unsent_`.
+    std::vector<wire::Frame> frames_;
     /// Encoded ListMessages, which read as one. All their results were decided at one time.
     std::string unsent_;
     std::int64_t decided_at_ns_ = 0;
@@ -98,6 +109,7 @@ class ListRelay {
   };
 
   void queue(std::string_view view, const Topic& topic, Reader& reader) const;
+  void follow_rush(const StoredBatch& batch);
   void greet_soon();
 
   Env& env_;
@@ -112,6 +124,9 @@ class ListRelay {
   /// Of the results that it has passed on.
   std::int64_t first_version_ = 0;
   std::int64_t newest_version_ = 0;
+  /// How many are of the newest version.
+  std::size_t newest_results_ = 0;
+  Handle rush_;
   Handle flushing_;
   Handle greeting_;
 };
