@@ -13,6 +13,14 @@ namespace {
 /// Release 0.2.0 stored no return beyond 10%, and its logs replay as they were sealed.
 constexpr std::int32_t kEarlierClamp = 1'000'000;
 
+/// Ticks that a later window has displaced come in no order of their symbols.
+void prefetch(const Listings& listings, std::span<const Tick> ticks, std::size_t now) {
+  constexpr std::size_t kLookAhead = 24;
+  if (now + kLookAhead >= ticks.size()) return;
+  const SymbolId symbol = ticks[now + kLookAhead].symbol;
+  if (listings.has(symbol)) __builtin_prefetch(&listings.all()[listings.position(symbol)]);
+}
+
 }  // namespace
 
 std::int64_t recent_from_ns(Version version, const wire::Settings& settings) {
@@ -39,52 +47,87 @@ void Listings::save(wire::BookState& state) const {
   }
 }
 
-Listings::Changes Listings::update(std::span<const Tick> ticks, Version version,
-                                   const wire::Settings& settings, const Splits& splits,
-                                   const SymbolTable& symbols) {
-  const std::int64_t recent_ns = recent_from_ns(aged_to(version, settings), settings);
-  const std::int32_t bound =
-      settings.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
-  // A symbol may have several ticks, so moves come last. These are the prices that they start from.
-  std::vector<Tick> starts;
-  starts.reserve(ticks.size());
-  std::vector<Tick> unlisted;
-  std::vector<Resumption> resumed;
-  for (const Tick& tick : ticks) {
-    if (!has(tick.symbol)) [[unlikely]] {
-      unlisted.push_back(tick);
+Listings::Update::Update(Listings& listings, Version version, const wire::Settings& settings,
+                         const Splits& splits, const SymbolTable& symbols)
+    : listings_(listings),
+      version_(version),
+      settings_(settings),
+      splits_(splits),
+      symbols_(symbols),
+      recent_ns_(recent_from_ns(listings.aged_to(version, settings), settings)),
+      split_ns_(splits.newest_before(version)) {
+  changes_.moves.reserve(listings.all().size());
+}
+
+void Listings::Update::take(std::span<const Tick> ticks, bool are_last) {
+  const std::size_t earlier = starts_.size();
+  starts_.resize(earlier + ticks.size());
+  Tick* start = starts_.data() + earlier;
+  const Version version = version_;
+  const std::int64_t recent_ns = recent_ns_;
+  for (std::size_t i = 0; i < ticks.size(); ++i) {
+    if (!are_last) prefetch(listings_, ticks, i);
+    const Tick& tick = ticks[i];
+    if (!listings_.has(tick.symbol)) [[unlikely]] {
+      unlisted_.push_back(tick);
       continue;
     }
-    Listing& listing = listings_[position(tick.symbol)];
+    Listing& listing = listings_.listings_[listings_.position(tick.symbol)];
     if (listing.seen != version && listing.tick.time_ns >= recent_ns) {
-      starts.push_back({tick.symbol, tick.turn, listing.tick.time_ns, listing.tick.price});
+      *start++ = {tick.symbol, tick.turn, listing.tick.time_ns, listing.tick.price};
     } else if (listing.seen != version) {
-      resumed.push_back({tick.symbol, tick.turn, listing.tick});
+      changes_.resumed.push_back({tick.symbol, tick.turn, listing.tick});
     }
     listing.take(tick, version);
   }
-  std::ranges::sort(unlisted, {}, &Tick::turn);
-  for (const Tick& tick : unlisted) {
-    if (!has(tick.symbol)) resumed.push_back({tick.symbol, tick.turn});
-    list(tick.symbol).take(tick, version);
-  }
-  std::ranges::stable_sort(resumed, {}, &Resumption::turn);
+  starts_.resize(start - starts_.data());
+  if (!are_last) return;
+  make_moves(std::span(starts_).subspan(earlier));
+  starts_.resize(earlier);
+}
 
-  std::vector<Move> moves(starts.size());
-  std::size_t moved = 0;
-  const std::int64_t split_ns = splits.newest_before(version);
-  for (const Tick& start : starts) {
-    const Tick& end = listings_[position(start.symbol)].tick;
-    const std::int64_t from = start.time_ns >= split_ns
+void Listings::Update::make_moves(std::span<const Tick> starts) {
+  const std::int32_t bound =
+      settings_.whole_returns() ? std::numeric_limits<std::int32_t>::max() : kEarlierClamp;
+  std::vector<Move>& moves = changes_.moves;
+  const std::size_t earlier = moves.size();
+  moves.resize(earlier + starts.size());
+  Move* move = moves.data() + earlier;
+  for (std::size_t i = 0; i < starts.size(); ++i) {
+    prefetch(listings_, starts, i);
+    const Tick& start = starts[i];
+    const Tick& end = listings_.all()[listings_.position(start.symbol)].tick;
+    const std::int64_t from = start.time_ns >= split_ns_
                                   ? start.price
-                                  : splits.restate(symbols.name(start.symbol), start, end);
+                                  : splits_.restate(symbols_.name(start.symbol), start, end);
     const std::int32_t value = std::clamp(step_return(from, end.price), -bound, bound);
     // Whether a price has moved cannot be predicted, so this does without a branch.
-    moves[moved] = {end.symbol, value, start.turn};
-    moved += value != 0 ? 1 : 0;
+    *move = {end.symbol, value, start.turn};
+    move += value != 0 ? 1 : 0;
   }
-  moves.resize(moved);
-  return {std::move(moves), std::move(resumed)};
+  moves.resize(move - moves.data());
+}
+
+Listings::Changes Listings::Update::finish() && {
+  make_moves(starts_);
+  std::ranges::sort(unlisted_, {}, &Tick::turn);
+  for (const Tick& tick : unlisted_) {
+    if (!listings_.has(tick.symbol)) changes_.resumed.push_back({tick.symbol, tick.turn});
+    listings_.list(tick.symbol).take(tick, version_);
+  }
+  std::ranges::stable_sort(changes_.resumed, {}, &Resumption::turn);
+  listings_.find_stale(version_, settings_);
+  return std::move(changes_);
+}
+
+void Listings::find_stale(Version version, const wire::Settings& settings) {
+  const std::int64_t recent_ns = recent_from_ns(version, settings);
+  const Version unseen_since = version - settings.max_gap() * wire::step_of(settings);
+  stale_.clear();
+  for (std::uint32_t position = 0; const auto& [tick, seen] : listings_) {
+    if (tick.time_ns < recent_ns || seen <= unseen_since) stale_.push_back(position);
+    ++position;
+  }
 }
 
 Version Listings::aged_to(Version version, const wire::Settings& settings) const {
@@ -108,12 +151,13 @@ std::vector<Tick> Listings::delist(Version version, const wire::Settings& settin
   const Version priceless_due = version - settings.max_gap() * step;
   const Version priced_due = std::min(priceless_due, version - wire::reach(settings) * step);
   std::vector<Tick> gone;
-  for (const auto& [tick, seen] : listings_) {
+  for (const auto& [tick, seen] : stale()) {
     if (seen <= (tick.price == 0 ? priceless_due : priced_due) &&
         universe.activity().moves(tick.symbol) == 0) {
       gone.push_back(tick);
     }
   }
+  stale_.clear();
   remove(gone);
   const std::vector<Tick> early = surplus(universe, symbols);
   remove(early);
