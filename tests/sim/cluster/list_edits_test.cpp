@@ -1,5 +1,6 @@
 // Results of list views as edits, and the leader's word on those that it has logged.
 #include "catalog/list_edit.hpp"
+#include "roles/gateway/lists/list_relay.hpp"
 #include "sim/cluster/list_firm.hpp"
 
 namespace comove::sim {
@@ -201,6 +202,40 @@ TEST(LoggedLists, AreOfferedToANewLeaderByTheirFirstJudgesAlone) {
   EXPECT_EQ(count_offers(firm, passes), 12);
   EXPECT_TRUE(firm.catch_up(1s));
   EXPECT_EQ(firm.skipped(from), 0);
+}
+
+/// When the next close's first results leave for the desk and for a judge, if one view's are held
+/// up.
+std::pair<Duration, Duration> first_heard(ListFirm& firm, Duration held_up) {
+  const Version close = firm.scenario.now() + 2s;
+  firm.world.run_for(close - 100ms - firm.world.true_time());
+  std::map<std::string, Duration> heard;
+  inspect(firm.world, [&](auto& from, const std::string& to, wire::ListMessage& message) {
+    const Duration age = firm.world.true_time() - close;
+    EXPECT_FALSE(message.has_follow()) << from << " takes its sources to be behind";
+    if (!message.committed().results().empty()) heard.try_emplace(to.substr(0, 4), age);
+    if (!message.has_proposed() || age >= held_up) return;
+    auto& results = *message.mutable_proposed()->mutable_results();
+    const auto is_held = [](const wire::ListResult& it) { return it.view() == view_name(0); };
+    results.erase(std::remove_if(results.begin(), results.end(), is_held), results.end());
+  });
+  firm.world.run_for(900ms);
+  firm.world.network().inspector = nullptr;
+  return {heard.at("desk"), heard.at("judg")};
+}
+
+TEST(LoggedLists, ReachJudgesOnceAllHaveLeftForTheScreensOrTheRushIsOver) {
+  ListFirm firm(1, 12);
+  firm.world.run_for(ListSources::kMemory);
+  const auto [desk, judge] = first_heard(firm, 0s);
+  EXPECT_GT(judge, desk);
+  EXPECT_LT(judge, desk + 30ms);
+  const auto [prompt_desk, late_judge] = first_heard(firm, 500ms);
+  EXPECT_LT(prompt_desk, desk + 30ms);
+  EXPECT_GT(late_judge, ListRelay::kRush);
+  EXPECT_LT(late_judge, ListRelay::kRush + 30ms);
+  EXPECT_TRUE(firm.catch_up(1s));
+  EXPECT_THAT(firm.audit(), IsEmpty());
 }
 
 /// The leader takes a judge's results and tells the other, and then both are lost with them.

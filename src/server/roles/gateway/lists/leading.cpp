@@ -14,16 +14,13 @@
 namespace comove {
 namespace {
 
-/// The most that is logged in one turn.
-constexpr std::size_t kMaxTurnBytes = 1 << 20;
-
 /// Says why the versions before a result have none. For most views it is the same.
 class GapTeller {
  public:
   explicit GapTeller(const Ledger& ledger) : ledger_(ledger) {}
 
-  void explain(wire::ListResult& result) {
-    const bool was_absent = !ledger_.lists().chain(result.view()).absences().empty();
+  void explain(wire::ListResult& result, const ListTable::Chain& chain) {
+    const bool was_absent = !chain.absences().empty();
     if (was_absent || !is_common_ || lineage_.version() != result.version() ||
         lineage_.follows() != result.follows()) {
       lineage_ = list_queries::lineage_of(result.view(), result.version(), ledger_);
@@ -41,40 +38,48 @@ class GapTeller {
 
 }  // namespace
 
-int Leader::propose(wire::ListBatch& proposals, int first) {
+void Leader::propose(const std::vector<std::string_view>& proposals,
+                     const std::function<void(std::size_t, const wire::ListResult&)>& on_taken) {
   // Quotes are held back at the whole bound, and must never be for the sake of a list view. Judges
   // repeat what is left out.
-  if (appender_.pending_bytes() > kMaxPendingBytes / 2) return proposals.results_size();
-  std::array<std::vector<wire::ListResult*>, ListTable::kStreams> streams;
-  absl::flat_hash_set<absl::string_view> taken(proposals.results_size() - first);
+  if (appender_.pending_bytes() > kMaxPendingBytes / 2) return;
+  std::array<std::string, ListTable::kStreams> streams;
+  std::size_t bytes = 0;
+  for (const std::string_view proposal : proposals) bytes += proposal.size();
+  absl::flat_hash_set<const ListTable::Chain*> taken(proposals.size());
   GapTeller teller(ledger_);
-  int next = first;
-  for (std::size_t bytes = 0; next < proposals.results_size() && bytes <= kMaxTurnBytes; ++next) {
-    wire::ListResult& result = *proposals.mutable_results(next);
-    if (!ledger_.lists().takes(result) || !taken.insert(result.view()).second) continue;
+  // All pass through this one, which stays in the cache.
+  wire::ListResult result;
+  for (std::size_t place = 0; place < proposals.size(); ++place) {
+    if (!result.ParseFromArray(proposals[place].data(),
+                               static_cast<int>(proposals[place].size())) ||
+        !ledger_.lists().takes(result)) {
+      continue;
+    }
+    const ListTable::Chain& chain = ledger_.lists().chain(result.view());
+    if (!taken.insert(&chain).second) continue;
     trace::mark(trace::Point::kListLogged);
+    on_taken(place, result);
     result.clear_sealed_at_ns();
     result.clear_fingerprint();
     result.clear_base_check();
     // No edit can follow a result without it.
     if (appender_.format() < lists::kFirstFormatWithEdits) result.clear_check();
-    teller.explain(result);
-    bytes += result.ByteSizeLong();
-    streams.at(ListTable::stream_number(result.view())).push_back(&result);
+    teller.explain(result, chain);
+    std::string& stream = streams.at(ListTable::stream_number(result.view()));
+    if (stream.empty()) stream.reserve(2 * bytes / streams.size());
+    append_batch_of(result, stream);
   }
-  wire::ListBatch batch;
-  batch.set_open_from(ledger_.lists().open_from());
-  batch.set_decided_at_ns(count(clock_.earliest().value_or(ledger_.sealed())));
-  auto& borrowed = *batch.mutable_results();
-  for (const std::vector<wire::ListResult*>& results : streams) {
-    if (results.empty()) continue;
-    for (wire::ListResult* result : results) borrowed.UnsafeArenaAddAllocated(result);
+  wire::ListBatch rest;
+  rest.set_open_from(ledger_.lists().open_from());
+  rest.set_decided_at_ns(count(clock_.earliest().value_or(ledger_.sealed())));
+  for (std::size_t number = 0; number < streams.size(); ++number) {
+    if (streams.at(number).empty()) continue;
     wire::Record record;
-    record.set_lists(batch.SerializeAsString());
-    while (!borrowed.empty()) borrowed.UnsafeArenaReleaseLast();
-    append_for_lists(record, ListTable::stream_of(results.front()->view()));
+    record.set_lists(std::move(streams.at(number)));
+    rest.AppendToString(record.mutable_lists());
+    append_for_lists(record, ListTable::stream_at(number));
   }
-  return next;
 }
 
 /// If it is outdated, its sender gets a conflict, and decides again.

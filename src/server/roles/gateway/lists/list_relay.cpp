@@ -27,6 +27,7 @@ ListRelay::Follower::~Follower() {
 }
 
 void ListRelay::Follower::take(const wire::ListFollow& request) {
+  relay_.catch_up();
   flush();
   for (const std::string& view : request.remove()) {
     if (views_.erase(view) > 0) stop(view);
@@ -70,6 +71,7 @@ void ListRelay::Follower::owe_greeting(const std::string& view, std::int64_t has
 
 void ListRelay::Follower::greet() {
   if (ungreeted_.empty() || !relay_.was_current_) return;
+  relay_.catch_up();
   std::size_t bytes = link_.backlog_bytes();
   wire::ListMessage unread;
   while (!ungreeted_.empty() && bytes < kGreetingBytes) {
@@ -147,19 +149,11 @@ void ListRelay::publish(const std::string& serialized) {
   follow_rush(batch);
   const bool is_source = std::ranges::any_of(
       followers_, [](const Follower* it) { return !it->views_.empty() && !it->held_from_; });
-  for (const StoredBatch::Result& result : batch.results) topics_.prefetch(result.view);
-  for (const StoredBatch::Result& result : batch.results) {
-    Topic& topic = topics_[result.view];
-    if (!result.is_edit) topic.run.clear();
-    topic.last_at = topic.run.size();
-    result.append_message(topic.run);
-    topic.definition = result.definition;
-    topic.decided_at_ns = batch.decided_at_ns;
-    topic.previous_key = std::exchange(topic.key, committed_.key());
-    if (!is_source) continue;
-    for (Reader& reader : topic.readers) {
-      if (reader.is_greeted && !reader.follower->held_from_) queue(result.view, topic, reader);
-    }
+  if (rush_ && !is_source) {
+    unfiled_.emplace_back(serialized, committed_.key());
+  } else {
+    catch_up();
+    file(batch, committed_.key(), is_source);
   }
   if (first_version_ == 0) first_version_ = newest_version_;
   if (flushing_) return;
@@ -171,10 +165,34 @@ void ListRelay::publish(const std::string& serialized) {
   });
 }
 
+void ListRelay::file(const StoredBatch& batch, std::int64_t key, bool is_source) {
+  for (const StoredBatch::Result& result : batch.results) topics_.prefetch(result.view);
+  for (const StoredBatch::Result& result : batch.results) {
+    Topic& topic = topics_[result.view];
+    if (!result.is_edit) topic.run.clear();
+    topic.last_at = topic.run.size();
+    result.append_message(topic.run);
+    topic.definition = result.definition;
+    topic.decided_at_ns = batch.decided_at_ns;
+    topic.previous_key = std::exchange(topic.key, key);
+    if (!is_source) continue;
+    for (Reader& reader : topic.readers) {
+      if (reader.is_greeted && !reader.follower->held_from_) queue(result.view, topic, reader);
+    }
+  }
+}
+
+void ListRelay::catch_up() {
+  for (const auto& [serialized, key] : std::exchange(unfiled_, {})) {
+    file(StoredBatch(serialized), key, false);
+  }
+}
+
 void ListRelay::follow_rush(const StoredBatch& batch) {
   const auto end_after = [this](Duration wait) {
     rush_ = env_.after(wait, [this] {
       rush_.reset();
+      catch_up();
       for (Follower* follower : followers_) follower->report();
     });
   };
@@ -218,6 +236,7 @@ void ListRelay::restart() {
   was_current_ = false;
   first_version_ = newest_version_ = 0;
   rush_.reset();
+  unfiled_.clear();
   for (auto& [view, topic] : topics_) {
     topic = {.readers = std::move(topic.readers)};
     for (Reader& reader : topic.readers) reader = {reader.follower};
@@ -234,7 +253,7 @@ void ListRelay::tick() {
     follower->greet();
     follower->report();
   }
-  if (std::exchange(revision_, committed_.revision()) == committed_.revision()) return;
+  if (rush_ || std::exchange(revision_, committed_.revision()) == committed_.revision()) return;
   absl::erase_if(topics_, [this](const auto& entry) {
     return entry.second.readers.empty() && !committed_.definition(entry.first);
   });

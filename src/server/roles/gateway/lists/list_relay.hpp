@@ -109,6 +109,9 @@ class ListRelay {
   };
 
   void queue(std::string_view view, const Topic& topic, Reader& reader) const;
+  /// Gives the results to their topics, and if this gateway is anyone's source, to their readers.
+  void file(const StoredBatch& batch, std::int64_t key, bool is_source);
+  void catch_up();
   void follow_rush(const StoredBatch& batch);
   void greet_soon();
 
@@ -127,6 +130,8 @@ class ListRelay {
   /// How many are of the newest version.
   std::size_t newest_results_ = 0;
   Handle rush_;
+  /// While that lasts, a gateway that is nobody's source only keeps the batches, with their keys.
+  std::vector<std::pair<std::string, std::int64_t>> unfiled_;
   Handle flushing_;
   Handle greeting_;
 };

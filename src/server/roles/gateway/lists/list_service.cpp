@@ -10,6 +10,9 @@ namespace comove {
 namespace {
 
 constexpr std::size_t kMaxForwardedBytes = 1 << 20;
+/// A turn logs offers until it has passed the first, so that they are shipped while it logs more.
+constexpr std::size_t kTurnBytes = 256 << 10;
+constexpr std::size_t kMaxWaitingBytes = 32 << 20;
 
 }  // namespace
 
@@ -19,8 +22,9 @@ void ListService::accept(std::unique_ptr<Link>&& link) {
   caller->link->set_handlers({
       .on_message =
           [this, caller](wire::Message& message) {
-            lists::read_into(received_, message);
-            receive(*caller, received_);
+            if (leader_ != nullptr && take_offer(*caller, message)) return;
+            wire::ListMessage inner = lists::list_message(message);
+            receive(*caller, inner);
           },
       .on_close = [this, caller](std::string_view) { callers_.erase(caller); },
   });
@@ -29,35 +33,42 @@ void ListService::accept(std::unique_ptr<Link>&& link) {
 void ListService::receive(Caller& caller, wire::ListMessage& message) {
   if (message.has_follow()) return caller.follower.take(message.follow());
   if (leader_ == nullptr) return message.forward() ? forward(message) : void();
-  if (message.has_proposed()) return take(caller, message);
   if (!wire::is_name(message.pulse().judge())) throw Error("a judge's pulse has its name");
   placer_.value().take(message, env_.now());
   caller.is_judge = true;
   tell_term(caller, message.pulsed_at_ns());
 }
 
-void ListService::take(Caller& caller, wire::ListMessage& message) {
-  const ListTable& book = leader_->ledger().lists();
-  bool knows_more = false;
-  const Instant now = env_.now();
-  for (const wire::ListResult& result : message.proposed().results()) {
-    book.prefetch(result.view());
-    placer_.value().prefetch(result.view());
+/// Returns false for another kind of message.
+bool ListService::take_offer(const Caller& caller, wire::Message& message) {
+  if (!message.has_lists()) return false;
+  // It is read in place, so it must not move.
+  auto bytes = std::make_unique<std::string>(std::move(*message.mutable_lists()));
+  const ProposedBatch proposed(*bytes);
+  if (!proposed.batch) {
+    message.set_lists(std::move(*bytes));
+    return false;
   }
-  for (wire::ListResult& result : *message.mutable_proposed()->mutable_results()) {
-    if (!book.takes(result)) {
-      knows_more |= result.follows() > book.chain(result.view()).last();
-    } else if (std::cmp_less(proposals_.results_size(), 4 * lists::kMaxViews)) {
-      placer_.value().take(message.judge(), result, now);
-      proposals_.add_results()->Swap(&result);
-    }
+  const ListTable& book = leader_->ledger().lists();
+  for (const StoredBatch::Result& result : proposed.batch->results) book.prefetch(result.view);
+  Offer offer{std::move(bytes), proposed.judge};
+  offer.results.reserve(proposed.batch->results.size());
+  bool knows_more = false;
+  for (const StoredBatch::Result& result : proposed.batch->results) {
+    const std::int64_t last = book.chain(result.view).last();
+    knows_more |= result.follows > last;
+    if (result.follows == last) offer.results.push_back(result.bytes);
   }
   if (knows_more) {
     wire::ListMessage answer;
     answer.set_rewind(term_);
     caller.link->send(lists::encode(answer));
   }
+  if (offer.results.empty() || waiting_bytes_ > kMaxWaitingBytes) return true;
+  waiting_bytes_ += offer.bytes->size();
+  offers_.push_back(std::move(offer));
   log_soon();
+  return true;
 }
 
 /// A judge that had to wait for the commit would meanwhile offer or work out the same results
@@ -80,27 +91,30 @@ void ListService::tell_soon(const wire::ListResult& taken) {
 }
 
 void ListService::log_soon() {
-  if (proposals_.results().empty() || logging_) return;
+  if (logging_) return;
   const Duration wait = std::clamp<Duration>(logged_at_ + kBatchPeriod - env_.now(), 0s, 1s);
-  logging_ = env_.after(wait, [this] { log_proposals(); });
+  logging_ = env_.after(wait, [this] { log_offers(); });
 }
 
-void ListService::log_proposals() {
+void ListService::log_offers() {
   logging_.reset();
   logged_at_ = env_.now();
-  const int end = leader_->propose(proposals_, next_proposal_);
-  for (; next_proposal_ < end; ++next_proposal_) {
-    const wire::ListResult& result = proposals_.results(next_proposal_);
-    if (leader_->ledger().lists().chain(result.view()).last() >= result.version())
-      tell_soon(result);
+  std::vector<std::string_view> results;
+  std::vector<std::string_view> judges;
+  std::size_t bytes = 0;
+  auto end = offers_.begin();
+  for (; end != offers_.end() && bytes < kTurnBytes; ++end) {
+    bytes += end->bytes->size();
+    results.insert(results.end(), end->results.begin(), end->results.end());
+    judges.resize(results.size(), end->judge);
   }
-  next_proposal_ < proposals_.results_size() ? log_soon() : drop_proposals();
-}
-
-void ListService::drop_proposals() {
-  proposals_.Clear();
-  next_proposal_ = 0;
-  logging_.reset();
+  leader_->propose(results, [&](std::size_t place, const wire::ListResult& result) {
+    placer_.value().take(judges[place], result, logged_at_);
+    tell_soon(result);
+  });
+  offers_.erase(offers_.begin(), end);
+  waiting_bytes_ -= bytes;
+  if (!offers_.empty()) log_soon();
 }
 
 void ListService::forward(wire::ListMessage& message) {
@@ -124,7 +138,9 @@ void ListService::set_leader(Leader* leader, std::uint64_t term) {
   leader_ = leader;
   term_ = term;
   to_leader_.reset();
-  drop_proposals();
+  offers_.clear();
+  waiting_bytes_ = 0;
+  logging_.reset();
   untold_.Clear();
   telling_.reset();
   relay_.set_leading(leader != nullptr);

@@ -2,12 +2,15 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <utility>
+#include <vector>
 
 #include "roles/gateway/leader.hpp"
 #include "roles/gateway/lists/list_relay.hpp"
@@ -62,12 +65,18 @@ class ListService {
     bool is_judge = false;
   };
 
+  /// A judge's message, and those of its results that followed their views' last when it came.
+  struct Offer {
+    std::unique_ptr<const std::string> bytes;
+    std::string_view judge;
+    std::vector<std::string_view> results;
+  };
+
   void receive(Caller& caller, wire::ListMessage& message);
-  void take(Caller& caller, wire::ListMessage& message);
+  bool take_offer(const Caller& caller, wire::Message& message);
   void tell_soon(const wire::ListResult& taken);
   void log_soon();
-  void log_proposals();
-  void drop_proposals();
+  void log_offers();
   void forward(wire::ListMessage& message);
   void tell_term(const Caller& caller, std::int64_t pulsed_at_ns = 0) const;
 
@@ -75,14 +84,12 @@ class ListService {
   Handlers handlers_;
   ListRelay relay_;
   std::list<Caller> callers_;
-  /// Kept for the sake of its memory, which it trades with `proposals_`.
-  wire::ListMessage received_;
 
   Leader* leader_ = nullptr;
   std::uint64_t term_ = 0;
   std::optional<Placer> placer_;
-  wire::ListBatch proposals_;
-  int next_proposal_ = 0;  ///< Those before it have been dealt with.
+  std::deque<Offer> offers_;
+  std::size_t waiting_bytes_ = 0;
   Instant logged_at_;
   Handle logging_;
   /// Of the newest version.

@@ -52,13 +52,13 @@ bool is_readable(const wire::ListResult& proposal, const ListTable::Chain& chain
 
 }  // namespace
 
-const std::string& ListTable::stream_of(std::string_view view) {
+const std::string& ListTable::stream_at(std::size_t number) {
   static const auto kNames = [] {
     std::array<std::string, kStreams> names;
     for (std::size_t i = 0; i < kStreams; ++i) names.at(i) = fmt::format("lists/{}", i);
     return names;
   }();
-  return kNames.at(stream_number(view));
+  return kNames.at(number);
 }
 
 std::string ListTable::stream_of(std::uint64_t definition) {

@@ -40,7 +40,10 @@ class ListTable {
   static std::size_t stream_number(std::string_view view) {
     return lists::stable_hash(view) % kStreams;
   }
-  static const std::string& stream_of(std::string_view view);
+  static const std::string& stream_at(std::size_t number);
+  static const std::string& stream_of(std::string_view view) {
+    return stream_at(stream_number(view));
+  }
   /// The stream that has a definition's last record.
   static std::string stream_of(std::uint64_t definition);
   /// A batch with a result of `version` has this key or a later one.

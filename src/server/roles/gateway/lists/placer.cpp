@@ -80,20 +80,30 @@ void Placer::take(const wire::ListMessage& message, Instant now) {
   }
 }
 
-void Placer::take(const std::string& judge, const wire::ListResult& proposal, Instant now) {
+void Placer::take(std::string_view judge, const wire::ListResult& proposal, Instant now) {
   const Version version = to_version(proposal.version());
   note_seal(version, now);
-  const auto found = hashed_views_.find(proposal.view());
-  if (found == hashed_views_.end() || found->second->proposed >= proposal.version()) return;
-  View& view = *found->second;
-  view.proposed = proposal.version();
-  if (view.judges.empty() || view.defined_at >= sealed_at_) return;
-  // A move does not excuse a late result, since late results cause moves.
-  if (view.changed_at < sealed_at_) watch_.note_win(names_[view.judges[0]], judge, view.time_us);
-  if (to_time(proposal.sealed_at_ns()) - version > kHistoryAge) return;
+  const bool is_history = to_time(proposal.sealed_at_ns()) - version > kHistoryAge;
   const Duration waited = now - sealed_at_ + (version < sealed_ ? kRound : 0s);
-  ++tally_.results;
-  tally_.late += waited > kLate + 1us * view.time_us ? 1 : 0;
+  wins_.push_back({InlineName(proposal.view()), InlineName(judge), sealed_at_,
+                   is_history ? std::nullopt : std::optional(waited)});
+}
+
+void Placer::tally_wins() {
+  for (const Win& win : wins_) {
+    const auto found = hashed_views_.find(std::string_view(win.view));
+    if (found == hashed_views_.end()) continue;
+    const View& view = *found->second;
+    if (view.judges.empty() || view.defined_at >= win.sealed_at) continue;
+    // A move does not excuse a late result, since late results cause moves.
+    if (view.changed_at < win.sealed_at) {
+      watch_.note_win(names_[view.judges[0]], std::string(win.judge), view.time_us);
+    }
+    if (!win.waited) continue;
+    ++tally_.results;
+    tally_.late += *win.waited > kLate + 1us * view.time_us ? 1 : 0;
+  }
+  wins_.clear();
 }
 
 void Placer::note_seal(Version version, Instant now) {
@@ -126,12 +136,14 @@ void Placer::estimate(View& view, const wire::Settings& settings) {
 std::optional<wire::CatalogChange> Placer::poll(const Ledger& ledger, Instant now) {
   note_seal(ledger.sealed(), now);
   const bool is_round = now >= next_round_;
-  const bool has_news = watch_.poll(now) || ledger.lists().revision() != revision_;
+  const bool watch_has_news = watch_.poll(now);
+  const bool has_news = watch_has_news || ledger.lists().revision() != revision_;
   if (!has_news && !is_round) return {};
 
   const Catalog& catalog = ledger.catalog();
   wire::CatalogChange change;
   change.set_seen(catalog.revision());
+  if (is_round || watch_has_news) tally_wins();
   if (is_round) end_round();
   follow_judges(catalog, now, change);
   follow_views(ledger, now);

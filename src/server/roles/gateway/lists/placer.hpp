@@ -30,10 +30,8 @@ class Placer {
 
   /// Takes a message with a pulse.
   void take(const wire::ListMessage& message, Instant now);
-  /// Takes a proposal that the log would take.
-  void take(const std::string& judge, const wire::ListResult& proposal, Instant now);
-  /// That is about to be called for this view.
-  void prefetch(std::string_view view) const { hashed_views_.prefetch(view); }
+  /// Takes a proposal that is being logged. It looks into it only later, when no screen waits.
+  void take(std::string_view judge, const wire::ListResult& proposal, Instant now);
 
   /// Call it often. Returns the change that is due, if any.
   std::optional<wire::CatalogChange> poll(const Ledger& ledger, Instant now);
@@ -46,7 +44,6 @@ class Placer {
     Instant defined_at;
     /// That, or when it got its judges.
     Instant changed_at;
-    std::int64_t proposed = 0;  ///< The newest version.
   };
   using Views = std::map<std::string, View>;
 
@@ -57,6 +54,14 @@ class Placer {
     int late = 0;
   };
 
+  struct Win {
+    InlineName view;
+    InlineName judge;
+    Instant sealed_at;               ///< Of the newest version then.
+    std::optional<Duration> waited;  ///< Empty for history.
+  };
+
+  void tally_wins();
   void note_seal(Version version, Instant now);
   void count(const View& view, int sign);
   void estimate(View& view, const wire::Settings& settings);
@@ -84,6 +89,7 @@ class Placer {
   double estimated_us_ = 0;
   std::uint32_t cost_percent_ = 100;
 
+  std::vector<Win> wins_;
   Tally tally_;
   std::bitset<8> late_rounds_;
   bool is_overloaded_ = false;

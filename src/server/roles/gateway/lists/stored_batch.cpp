@@ -6,7 +6,6 @@
 #include <array>
 
 #include "base/error.hpp"
-#include "comove/list_view.pb.h"
 
 namespace comove {
 namespace {
@@ -29,8 +28,9 @@ void for_each_field(std::string_view message, const auto& visit) {
                               : input.ReadVarint64(&number);
     const std::size_t size = type == WireFormatLite::WIRETYPE_LENGTH_DELIMITED ? number : 0;
     const std::string_view bytes = message.substr(input.CurrentPosition(), size);
-    invariant(is_sound && bytes.size() == size && input.Skip(static_cast<int>(size)),
-              "a batch of results parses");
+    if (!is_sound || bytes.size() != size || !input.Skip(static_cast<int>(size))) {
+      throw Error("only messages about list views are expected here");
+    }
     visit(WireFormatLite::GetTagFieldNumber(tag), number | word, bytes);
   }
 }
@@ -61,6 +61,23 @@ StoredBatch::StoredBatch(std::string_view serialized) {
       decided_at_ns = static_cast<std::int64_t>(number);
     }
   });
+}
+
+ProposedBatch::ProposedBatch(std::string_view serialized) {
+  for_each_field(serialized, [this](int field, std::uint64_t /*number*/, std::string_view bytes) {
+    if (field == wire::ListMessage::kProposedFieldNumber) batch.emplace(bytes);
+    if (field == wire::ListMessage::kJudgeFieldNumber) judge = bytes;
+  });
+}
+
+void append_batch_of(const wire::ListResult& result, std::string& to) {
+  const std::size_t size = result.ByteSizeLong();
+  const std::size_t start = to.size();
+  to.resize(start + 1 + WireFormatLite::LengthDelimitedSize(size));
+  auto* at = reinterpret_cast<std::uint8_t*>(&to[start]);
+  at = WireFormatLite::WriteTagToArray(wire::ListBatch::kResultsFieldNumber,
+                                       WireFormatLite::WIRETYPE_LENGTH_DELIMITED, at);
+  result.SerializeWithCachedSizesToArray(CodedOutputStream::WriteVarint32ToArray(size, at));
 }
 
 void StoredBatch::Result::append_message(std::string& to) const {
