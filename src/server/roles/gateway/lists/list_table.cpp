@@ -61,6 +61,10 @@ const std::string& ListTable::stream_at(std::size_t number) {
   return kNames.at(number);
 }
 
+const std::string& ListTable::stream_of(std::string_view view) {
+  return stream_at(stream_number(view));
+}
+
 std::string ListTable::stream_of(std::uint64_t definition) {
   return fmt::format("definition/{}", definition);
 }

@@ -41,9 +41,7 @@ class ListTable {
     return lists::stable_hash(view) % kStreams;
   }
   static const std::string& stream_at(std::size_t number);
-  static const std::string& stream_of(std::string_view view) {
-    return stream_at(stream_number(view));
-  }
+  static const std::string& stream_of(std::string_view view);
   /// The stream that has a definition's last record.
   static std::string stream_of(std::uint64_t definition);
   /// A batch with a result of `version` has this key or a later one.
