@@ -63,8 +63,6 @@ void Leader::propose(const std::vector<std::string_view>& proposals,
     result.clear_sealed_at_ns();
     result.clear_fingerprint();
     result.clear_base_check();
-    // StoredBatch goes by the fields' numbers alone.
-    result.mutable_unknown_fields()->clear();
     // No edit can follow a result without it.
     if (appender_.format() < lists::kFirstFormatWithEdits) result.clear_check();
     teller.explain(result, chain);

@@ -14,40 +14,59 @@ using google::protobuf::internal::WireFormatLite;
 using google::protobuf::io::CodedInputStream;
 using google::protobuf::io::CodedOutputStream;
 
-/// Calls `visit(field, number, bytes)` for each field of a message. One of the last two is set.
+/// Only a field of the right type counts, as with the generated parser.
+struct Field {
+  bool is(int field, WireFormatLite::WireType type) const {
+    return tag == WireFormatLite::MakeTag(field, type);
+  }
+  bool is_number(int field) const { return is(field, WireFormatLite::WIRETYPE_VARINT); }
+  bool is_bytes(int field) const { return is(field, WireFormatLite::WIRETYPE_LENGTH_DELIMITED); }
+  std::int64_t as_signed() const { return static_cast<std::int64_t>(number); }
+
+  std::uint32_t tag = 0;
+  std::uint64_t number = 0;
+  std::uint32_t word = 0;
+  std::string_view bytes;
+};
+
+bool read_value(CodedInputStream& input, std::string_view message, Field& field) {
+  switch (WireFormatLite::GetTagWireType(field.tag)) {
+    case WireFormatLite::WIRETYPE_VARINT:
+      return input.ReadVarint64(&field.number);
+    case WireFormatLite::WIRETYPE_FIXED32:
+      return input.ReadLittleEndian32(&field.word);
+    case WireFormatLite::WIRETYPE_LENGTH_DELIMITED: {
+      int size = 0;
+      if (!input.ReadVarintSizeAsInt(&size) || !input.Skip(size)) return false;
+      field.bytes = message.substr(input.CurrentPosition() - size, size);
+      return true;
+    }
+    default:
+      return WireFormatLite::SkipField(&input, field.tag);
+  }
+}
+
 void for_each_field(std::string_view message, const auto& visit) {
   CodedInputStream input(reinterpret_cast<const std::uint8_t*>(message.data()),
                          static_cast<int>(message.size()));
-  while (const std::uint32_t tag = input.ReadTag()) {
-    const WireFormatLite::WireType type = WireFormatLite::GetTagWireType(tag);
-    std::uint64_t number = 0;
-    std::uint32_t word = 0;
-    const bool is_sound = type == WireFormatLite::WIRETYPE_FIXED32 ? input.ReadLittleEndian32(&word)
-                          : type == WireFormatLite::WIRETYPE_FIXED64
-                              ? input.ReadLittleEndian64(&number)
-                              : input.ReadVarint64(&number);
-    const std::size_t size = type == WireFormatLite::WIRETYPE_LENGTH_DELIMITED ? number : 0;
-    const std::string_view bytes = message.substr(input.CurrentPosition(), size);
-    if (!is_sound || bytes.size() != size || !input.Skip(static_cast<int>(size))) {
-      throw Error("only messages about list views are expected here");
-    }
-    visit(WireFormatLite::GetTagFieldNumber(tag), number | word, bytes);
+  for (Field field; (field.tag = input.ReadTag()) != 0; visit(field)) {
+    if (!read_value(input, message, field)) throw Error("a message about list views is malformed");
   }
 }
 
 StoredBatch::Result read_result(std::string_view serialized) {
   using wire::ListResult;
   StoredBatch::Result result{.bytes = serialized};
-  for_each_field(serialized, [&](int field, std::uint64_t number, std::string_view bytes) {
-    if (field == ListResult::kViewFieldNumber) result.view = bytes;
-    if (field == ListResult::kDefinitionFieldNumber) result.definition = number;
-    if (field == ListResult::kVersionFieldNumber)
-      result.version = static_cast<std::int64_t>(number);
-    if (field == ListResult::kFollowsFieldNumber)
-      result.follows = static_cast<std::int64_t>(number);
-    if (field == ListResult::kNextGroupIdFieldNumber) result.next_group_id = number;
-    if (field == ListResult::kCheckFieldNumber) result.check = number;
-    if (field == ListResult::kEditFieldNumber) result.is_edit = !bytes.empty();
+  for_each_field(serialized, [&](const Field& field) {
+    if (field.is_bytes(ListResult::kViewFieldNumber)) result.view = field.bytes;
+    if (field.is_number(ListResult::kDefinitionFieldNumber)) result.definition = field.number;
+    if (field.is_number(ListResult::kVersionFieldNumber)) result.version = field.as_signed();
+    if (field.is_number(ListResult::kFollowsFieldNumber)) result.follows = field.as_signed();
+    if (field.is_number(ListResult::kNextGroupIdFieldNumber)) result.next_group_id = field.number;
+    if (field.is_bytes(ListResult::kEditFieldNumber)) result.is_edit = !field.bytes.empty();
+    if (field.is(ListResult::kCheckFieldNumber, WireFormatLite::WIRETYPE_FIXED32)) {
+      result.check = field.word;
+    }
   });
   return result;
 }
@@ -55,18 +74,17 @@ StoredBatch::Result read_result(std::string_view serialized) {
 }  // namespace
 
 StoredBatch::StoredBatch(std::string_view serialized) {
-  for_each_field(serialized, [this](int field, std::uint64_t number, std::string_view bytes) {
-    if (field == wire::ListBatch::kResultsFieldNumber) results.push_back(read_result(bytes));
-    if (field == wire::ListBatch::kDecidedAtNsFieldNumber) {
-      decided_at_ns = static_cast<std::int64_t>(number);
-    }
+  using wire::ListBatch;
+  for_each_field(serialized, [this](const Field& field) {
+    if (field.is_bytes(ListBatch::kResultsFieldNumber)) results.push_back(read_result(field.bytes));
+    if (field.is_number(ListBatch::kDecidedAtNsFieldNumber)) decided_at_ns = field.as_signed();
   });
 }
 
 ProposedBatch::ProposedBatch(std::string_view serialized) {
-  for_each_field(serialized, [this](int field, std::uint64_t /*number*/, std::string_view bytes) {
-    if (field == wire::ListMessage::kProposedFieldNumber) batch.emplace(bytes);
-    if (field == wire::ListMessage::kJudgeFieldNumber) judge = bytes;
+  for_each_field(serialized, [this](const Field& field) {
+    if (field.is_bytes(wire::ListMessage::kProposedFieldNumber)) batch.emplace(field.bytes);
+    if (field.is_bytes(wire::ListMessage::kJudgeFieldNumber)) judge = field.bytes;
   });
 }
 
