@@ -12,6 +12,8 @@ constexpr std::size_t kFrameBytes = 256 << 10;
 /// A greeting is sent in pieces, so that the loop goes on acknowledging quotes.
 constexpr std::size_t kGreetingBytes = 512 << 10;
 constexpr Duration kGreetingPause = 3ms;
+/// A close's last results have left for the screens by then.
+constexpr Duration kLastResultsLead = 5ms;
 
 }  // namespace
 
@@ -25,6 +27,7 @@ ListRelay::Follower::~Follower() {
 }
 
 void ListRelay::Follower::take(const wire::ListFollow& request) {
+  relay_.catch_up();
   flush();
   for (const std::string& view : request.remove()) {
     if (views_.erase(view) > 0) stop(view);
@@ -38,6 +41,7 @@ void ListRelay::Follower::take(const wire::ListFollow& request) {
     throw Error("a node follows at most {} list views", kMaxFollowed);
   }
   serial_ = request.serial();
+  can_wait_ = request.can_wait();
   if (request.stands_by()) {
     held_from_ = held_from_.value_or(relay_.committed_.key() + 1);
   } else if (held_from_) {
@@ -67,6 +71,7 @@ void ListRelay::Follower::owe_greeting(const std::string& view, std::int64_t has
 
 void ListRelay::Follower::greet() {
   if (ungreeted_.empty() || !relay_.was_current_) return;
+  relay_.catch_up();
   std::size_t bytes = link_.backlog_bytes();
   wire::ListMessage unread;
   while (!ungreeted_.empty() && bytes < kGreetingBytes) {
@@ -92,21 +97,28 @@ void ListRelay::Follower::greet() {
   if (!ungreeted_.empty()) relay_.greet_soon();
 }
 
-/// Sends the unsent results and `rest` in one frame.
-void ListRelay::Follower::flush(wire::ListMessage rest) {
+/// Puts the unsent results and `rest` in one frame.
+void ListRelay::Follower::end_frame(wire::ListMessage rest) {
   if (!unsent_.empty()) rest.mutable_committed()->set_decided_at_ns(decided_at_ns_);
   rest.AppendToString(&unsent_);
   if (unsent_.empty()) return;
   wire::Message message;
   message.mutable_lists()->swap(unsent_);
-  link_.send(message);
+  frames_.push_back(wire::encode(message));
   message.mutable_lists()->swap(unsent_);
   unsent_.clear();
 }
 
-/// Flushes, and says how far this gateway has come.
+void ListRelay::Follower::flush(wire::ListMessage rest) {
+  end_frame(std::move(rest));
+  for (wire::Frame& frame : frames_) link_.send(std::move(frame));
+  frames_.clear();
+}
+
+/// Flushes, and says how far this gateway has come. One who waits is told that by no gateway, since
+/// its sources would then seem to be behind.
 void ListRelay::Follower::report() {
-  const std::int64_t next_key = relay_.committed_.key() + 1;
+  const std::int64_t next_key = waits() ? reported_.next_key() : relay_.committed_.key() + 1;
   wire::ListMessage rest;
   if (serial_ != 0 && relay_.was_current_ && ungreeted_.empty() &&
       (reported_.next_key() != next_key || reported_.serial() != serial_ ||
@@ -116,7 +128,7 @@ void ListRelay::Follower::report() {
     reported_.set_leads(relay_.leads_);
     *rest.mutable_progress() = reported_;
   }
-  flush(std::move(rest));
+  if (rest.has_progress() || !waits()) flush(std::move(rest));
 }
 
 void ListRelay::Topic::fold() {
@@ -134,23 +146,14 @@ void ListRelay::Topic::fold() {
 void ListRelay::publish(const std::string& serialized) {
   const StoredBatch batch(serialized);
   trace::mark(trace::Point::kListCommitted, batch.results.size());
+  follow_rush(batch);
   const bool is_source = std::ranges::any_of(
       followers_, [](const Follower* it) { return !it->views_.empty() && !it->held_from_; });
-  for (const StoredBatch::Result& result : batch.results) topics_.prefetch(result.view);
-  for (const StoredBatch::Result& result : batch.results) {
-    Topic& topic = topics_[result.view];
-    if (!result.is_edit) topic.run.clear();
-    topic.starts_whole |= !result.is_edit;
-    topic.last_at = topic.run.size();
-    result.append_message(topic.run);
-    topic.definition = result.definition;
-    topic.decided_at_ns = batch.decided_at_ns;
-    topic.previous_key = std::exchange(topic.key, committed_.key());
-    newest_version_ = std::max(newest_version_, result.version);
-    if (!is_source) continue;
-    for (Reader& reader : topic.readers) {
-      if (reader.is_greeted && !reader.follower->held_from_) queue(result.view, topic, reader);
-    }
+  if (rush_ && !is_source) {
+    unfiled_.emplace_back(serialized, committed_.key());
+  } else {
+    catch_up();
+    file(batch, committed_.key(), is_source);
   }
   if (first_version_ == 0) first_version_ = newest_version_;
   if (flushing_) return;
@@ -162,13 +165,57 @@ void ListRelay::publish(const std::string& serialized) {
   });
 }
 
+void ListRelay::file(const StoredBatch& batch, std::int64_t key, bool is_source) {
+  for (const StoredBatch::Result& result : batch.results) topics_.prefetch(result.view);
+  for (const StoredBatch::Result& result : batch.results) {
+    Topic& topic = topics_[result.view];
+    if (!result.is_edit) topic.run.clear();
+    topic.starts_whole |= !result.is_edit;
+    topic.last_at = topic.run.size();
+    result.append_message(topic.run);
+    topic.definition = result.definition;
+    topic.decided_at_ns = batch.decided_at_ns;
+    topic.previous_key = std::exchange(topic.key, key);
+    if (!is_source) continue;
+    for (Reader& reader : topic.readers) {
+      if (reader.is_greeted && !reader.follower->held_from_) queue(result.view, topic, reader);
+    }
+  }
+}
+
+void ListRelay::catch_up() {
+  for (const auto& [serialized, key] : std::exchange(unfiled_, {})) {
+    file(StoredBatch(serialized), key, false);
+  }
+}
+
+void ListRelay::follow_rush(const StoredBatch& batch) {
+  const auto end_after = [this](Duration wait) {
+    rush_ = env_.after(wait, [this] {
+      rush_.reset();
+      catch_up();
+      for (Follower* follower : followers_) follower->report();
+    });
+  };
+  const std::size_t views = committed_.definitions().size();
+  for (const StoredBatch::Result& result : batch.results) {
+    if (result.version < newest_version_) continue;
+    if (std::exchange(newest_version_, result.version) < result.version) {
+      newest_results_ = 0;
+      const Duration age = to_time(batch.decided_at_ns) - to_version(result.version);
+      if (!rush_ && age >= 0s && age < kRush) end_after(kRush - age);
+    }
+    if (++newest_results_ == views && rush_) end_after(kLastResultsLead);
+  }
+}
+
 void ListRelay::queue(std::string_view view, const Topic& topic, Reader& reader) const {
   Follower& follower = *reader.follower;
   const std::uint64_t before = std::exchange(reader.definition, topic.definition);
   // A follower keeps one definition of a view, and reads a frame's definitions first.
   if ((before != topic.definition && before != 0) || follower.unsent_.size() > kFrameBytes ||
       follower.decided_at_ns_ != topic.decided_at_ns) {
-    follower.flush();
+    follower.waits() ? follower.end_frame() : follower.flush();
   }
   follower.decided_at_ns_ = topic.decided_at_ns;
   follower.unsent_ += topic.last();
@@ -189,6 +236,8 @@ void ListRelay::greet_soon() {
 void ListRelay::restart() {
   was_current_ = false;
   first_version_ = newest_version_ = 0;
+  rush_.reset();
+  unfiled_.clear();
   for (auto& [view, topic] : topics_) {
     topic = {.readers = std::move(topic.readers)};
     for (Reader& reader : topic.readers) reader = {reader.follower};
@@ -200,6 +249,7 @@ void ListRelay::restart() {
 }
 
 void ListRelay::take_earlier(NameMap<RunRecall::Run> runs) {
+  catch_up();
   for (auto& [view, earlier] : runs) {
     if (!committed_.definition(view)) continue;
     Topic& topic = topics_[view];
@@ -224,7 +274,7 @@ void ListRelay::tick() {
     follower->greet();
     follower->report();
   }
-  if (std::exchange(revision_, committed_.revision()) == committed_.revision()) return;
+  if (rush_ || std::exchange(revision_, committed_.revision()) == committed_.revision()) return;
   absl::erase_if(topics_, [this](const auto& entry) {
     return entry.second.readers.empty() && !committed_.definition(entry.first);
   });
