@@ -14,3 +14,10 @@ to follow a list view may know of none, and its screens would go round all night
 
 **Tests.** The traces `night` and `lone_stale_publisher`, which the C++, Python and browser clients all pass, and `Stream.AClientWithOneLinkWatchesTwoPublishers...`.
 `late_version` had a link leave with no other to compare with, and now has it stay.
+
+With 200 screens, four publishers and the feed stopped for 30 s, 0.8.0 made 2,400 further connections, and now there are none.
+
+## A graph is called `not kept` though a publisher has it
+
+A simulated seed found this once a change of timing had moved it. A link that was dialled before any result, and began at a later version than the other, counted as having
+passed over the graphs before its first. Such a link is now dialled anew, and so asks for them. The trace is `late_start`.

@@ -36,6 +36,8 @@ def take(tracker, services, step):
             tracker.probing(step["link"], now)
         case "advise":
             assert tracker.may_leave(step["link"], now) == step["leaves"], step
+        case "review":
+            assert tracker.misses_graphs(step["link"]) == step["leaves"], step
         case "weigh":
             assert should_move(step["link"], services, now) == step["leaves"], step
         case "receive":

@@ -15,6 +15,7 @@ const ACTIONS = {
   receive: (merger, { link, message, at }) => merger.receive(link, message, at),
   advise: (merger, { link, at, leaves }) => assert.equal(merger.mayLeave(link, at), leaves),
   weigh: (merger, { link, at, leaves }) => assert.equal(merger.shouldMove(link, at), leaves),
+  review: (merger, { link, leaves }) => assert.equal(merger.missesGraphs(link), leaves),
   check: (merger, { at }) => merger.check(at),
 };
 

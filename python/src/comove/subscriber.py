@@ -398,6 +398,8 @@ class _Reader:
             message = parse_message(leans[view].read(document))
             if not self.trackers[view].admits(message):
                 return "another view is its first"
+            if self.trackers[view].misses_graphs(link):
+                return "it has begun at a later version"
             services[view].note(message, _now())
             if isinstance(message, Heartbeat) and message.time_ms is not None:
                 probing = False

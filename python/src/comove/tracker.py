@@ -83,6 +83,8 @@ def should_move(link: int, services: dict[int, dict[str, Service]], now: float) 
 @dataclass
 class _Link:
     dialed: float
+    starts_anywhere: bool
+    """It was dialled with no `after`, and has yet to bring a result."""
     heard: float = -math.inf
     asked: float | None = None
     """When the probe that awaits its answer was sent."""
@@ -90,6 +92,7 @@ class _Link:
     """The publisher's reason, while it says that it is stale."""
     astray: bool = False
     """It carries another view."""
+    misses_graphs: bool = False
     graphed: int = 0
     """The version of its last graph. They come in order."""
 
@@ -124,13 +127,18 @@ class Tracker:
         return min(self._awaited) - self._step_s if self._awaited else None
 
     def dialing(self, link: int, now: float) -> None:
-        self._links[link] = _Link(now)
+        self._links[link] = _Link(now, starts_anywhere=self.covered is None)
 
     def probing(self, link: int, now: float) -> None:
         self._links[link].asked = now
 
     def closed(self, link: int) -> None:
         del self._links[link]
+
+    def misses_graphs(self, link: int) -> bool:
+        """Whether the link has begun after groups whose graph is awaited. It must be dialled anew,
+        or its publisher would seem to have passed over that graph."""
+        return link in self._links and self._links[link].misses_graphs
 
     def may_leave(self, link: int, now: float) -> bool:
         """Whether the link can follow a publisher's advice now: another is serving meanwhile."""
@@ -157,7 +165,9 @@ class Tracker:
     def _take(self, state: _Link, message: Incoming, now: float) -> Shown:
         match message:
             case Groups():
-                state.stale = ""
+                if state.starts_anywhere:
+                    state.misses_graphs = min(self._awaited, default=math.inf) < message.version
+                state.stale, state.starts_anywhere = "", False
                 return self._take_result(message, state.dialed, now)
             case Graph():
                 state.graphed = message.version

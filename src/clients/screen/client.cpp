@@ -349,6 +349,8 @@ void Client::receive(std::size_t link, std::string_view text) {
   }
   if (merger_.is_astray(link)) {
     drop(link, "another view is its first");
+  } else if (merger_.misses_graphs(link)) {
+    drop(link, "it has begun at a later version");
   } else if (!move_to.empty() && !is_trying_two() && merger_.may_leave(link, judged)) {
     move(link, move_to);
   }

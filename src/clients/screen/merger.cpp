@@ -39,7 +39,8 @@ void Merger::dialing(std::size_t link, Instant now) {
       state.dialed != Instant{} && state.heard == state.dialed && is_silent(link, now);
   state = {.dialed = now,
            .heard = now,
-           .patience = timed_out ? std::min(2 * state.patience, kMaxDialTime) : kMaxSilence};
+           .patience = timed_out ? std::min(2 * state.patience, kMaxDialTime) : kMaxSilence,
+           .starts_anywhere = !covered_};
 }
 
 void Merger::closed(std::size_t link) { links_.at(link).open = false; }
@@ -69,6 +70,8 @@ std::vector<Message> Merger::receive(std::size_t link, Message message, Instant 
   std::vector<Message> shown;
   switch (message.type) {
     case Message::Type::kResult:
+      state.misses_graphs |= std::exchange(state.starts_anywhere, false) && !awaited_.empty() &&
+                             awaited_.begin()->first < message.to;
       state.newest = message.to;
       if (std::exchange(state.stale, std::nullopt)) state.current_since = now;
       if (!covered_ || message.to > *covered_) {

@@ -79,6 +79,10 @@ class Merger {
   /// Whether the link carries another view. It is not listened to, and must be dialled anew.
   bool is_astray(std::size_t link) const { return links_.at(link).astray; }
 
+  /// Whether it has begun after a result whose graph is awaited. It must be dialled anew, or its
+  /// publisher would seem to have passed over that graph.
+  bool misses_graphs(std::size_t link) const { return links_.at(link).misses_graphs; }
+
   /// Whether the link's publisher follows the log, and says that it has nothing new.
   bool lacks_news(std::size_t link) const;
 
@@ -100,6 +104,9 @@ class Merger {
     Instant dialed;
     Instant heard;
     Duration patience = kMaxSilence;
+    /// It was dialled with no `after`, and has yet to bring a result.
+    bool starts_anywhere = false;
+    bool misses_graphs = false;
     bool open = false;
     Version newest;  ///< Of its results.
     bool astray = false;

@@ -112,6 +112,7 @@ void Screen::dial(std::size_t link, std::size_t target) {
          for (const auto& each : merger_.receive(link, decoded, env_.now())) {
            show(each);
          }
+         if (merger_.misses_graphs(link)) return redial(link);
          if (!decoded.move_to.empty() && merger_.may_leave(link, env_.now()))
            move(link, decoded.move_to);
        },

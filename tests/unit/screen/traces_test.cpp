@@ -27,6 +27,9 @@ json::array take(Merger& merger, const json::object& step) {
   if (action == "advise") {
     EXPECT_EQ(merger.may_leave(link, now), step.at("leaves").as_bool()) << step;
   }
+  if (action == "review") {
+    EXPECT_EQ(merger.misses_graphs(link), step.at("leaves").as_bool()) << step;
+  }
   if (action == "weigh") {
     EXPECT_EQ(merger.should_move(link, now), step.at("leaves").as_bool()) << step;
   }

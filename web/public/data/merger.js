@@ -9,6 +9,8 @@
 /**
  * @typedef {object} Link
  * @property {boolean} open It has brought a message, and has not closed since.
+ * @property {boolean} startsAnywhere It was dialled with no `after`, and has had no result.
+ * @property {boolean} missesGraphs
  * @property {number} dialed
  * @property {number} heard
  * @property {number} patience How long it may stay silent.
@@ -79,6 +81,8 @@ export class Merger {
     const timedOut = last && last.heard === last.dialed && this.isSilent(index, now);
     this.#links[index] = {
       open: false,
+      startsAnywhere: !this.covered,
+      missesGraphs: false,
       dialed: now,
       heard: now,
       patience: timedOut ? Math.min(2 * last.patience, MAX_DIAL_MS) : MAX_SILENCE_MS,
@@ -112,6 +116,9 @@ export class Merger {
     /** @type {(Result | Graph | Skipped)[]} */
     let shown = [];
     if (message.type === "result") {
+      link.missesGraphs ||=
+        link.startsAnywhere && Math.min(...this.#awaited.keys()) < message.version;
+      link.startsAnywhere = false;
       link.newest = message.version;
       link.stale = null;
       if (message.version > this.covered) shown = this.#take(link, message, now);
@@ -166,6 +173,14 @@ export class Merger {
     if (!this.#links.some(serves)) return false;
     this.#staleReason = "";
     return true;
+  }
+
+  /**
+   * Whether the link has begun after a result whose graph is awaited, and must be dialled anew.
+   * @param {number} index
+   */
+  missesGraphs(index) {
+    return this.#links[index].missesGraphs;
   }
 
   /** @param {number} index */

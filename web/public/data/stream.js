@@ -111,6 +111,7 @@ export class Stream {
       message = connection.last = whole;
     }
     this.#merger.receive(link, message, steadyNow()).forEach(this.#show);
+    if (this.#merger.missesGraphs(link)) this.#hangUp(link);
   }
 
   #check() {
