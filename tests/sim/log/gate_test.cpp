@@ -321,6 +321,24 @@ TEST_P(Stranded, ButNoneThatDoNotContinueTheLog) {
   EXPECT_FALSE(opens(booting, 5s));
 }
 
+struct LongStranded : Scripted {
+  LongStranded() : Scripted(5, LogCluster::small_config()) {}
+};
+
+TEST_P(LongStranded, EntriesAreAlsoTakenFromSealedSegments) {
+  starved = {follower(2), follower(3)};
+  cluster.load_period = 2ms;
+  ASSERT_TRUE(cluster.commits(500, 5s));
+  cluster.disk(follower(0)).faults.syncs_fail = true;
+  cluster.machine(leader).lose_power();
+  restart_from(follower(1), {});
+  run_for(20ms);
+  starved.clear();
+  EXPECT_TRUE(opens(follower(1), 10s));
+  EXPECT_TRUE(cluster.commits(20, 3s));
+  cluster.disk(follower(0)).faults = {};
+}
+
 /// The leader counts on an entry that one follower has lost, and stands still. The other three
 /// elect nobody, since one of them cannot store a vote.
 struct Fenced : GateOfFive {
@@ -384,6 +402,7 @@ TEST_P(FencedSabotage, AnEntryIsLostIfThePeersOnlySayThatTheyHaveLeftTheTerm) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Stranded, testing::Range(1, 9));
+INSTANTIATE_TEST_SUITE_P(Seeds, LongStranded, testing::Range(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, Fenced, testing::Range(1, 9));
 INSTANTIATE_TEST_SUITE_P(Seeds, FencedSabotage, testing::Range(1, 3));
 INSTANTIATE_TEST_SUITE_P(Seeds, GateOfThree, testing::Range(1, 9));

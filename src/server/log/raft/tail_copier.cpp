@@ -10,7 +10,10 @@
 namespace comove::log {
 
 void TailCopier::ask(std::size_t peer) {
-  if (store_.stored() == store_.last()) ask_after(peer, store_.last().index);
+  // The copies stay in memory until a leader commits them.
+  if (store_.stored() == store_.last() && !store_.is_overfull()) {
+    ask_after(peer, store_.last().index);
+  }
 }
 
 void TailCopier::ask_after(std::size_t peer, Index index) {
