@@ -275,7 +275,8 @@ TEST(Stream, AClientWithOneLinkWatchesTwoPublishersThroughTheNightAndLeavesNeith
       site.cluster,
       {.publishers = screen::publisher_addresses(site.cluster), .links = 1},
       {.on_message = [&](const Message& shown) { has_result |= !shown.groups.empty(); },
-       .on_close = [&](auto, std::string_view why, bool) { closes += why == "it is stale"; }}};
+       .on_close = [&](const auto&, std::string_view why,
+                       bool) { closes += why == "it is stale"; }}};
   site.run_until([&] { return site.screens() == 2; });
   const Instant morning = site.env.now() + screen::Merger::kStalePatience + 1s;
   site.run_until([&] { return site.env.now() > morning; });
