@@ -34,7 +34,7 @@ So the start and the dialers were left alone. The lists had four causes.
 
 The second row also has a quicker intake. The changes within a row were not timed apart.
 
-**We had expected skipping to do most of it, and alone it gave nothing.** Only three views in ten got each result, which showed the second and third causes.
+**We had expected skipping to do most of it, and alone it gave nothing.** Only three screens in ten got each result, which showed the second and third causes.
 
 **Holding the streams.** While its lease has run out, a stream says `no quorum` and nothing else. The lease now also needs the copy of the views' shares to be confirmed, so a share that ended
 during a cut is seen before anything is sent. Clients used to leave at `no quorum` with both links. Now the first stays unless the second does better, and only the second looks for the log.

@@ -6,7 +6,7 @@
 and each pause cost all that was waiting and the next 50 ms. [Two earlier rounds](../one-log-rate.md) had raised its thresholds, but no length of silence tells a busy leader from a stalled way.
 
 **Fix.** The producer asks. When a receipt is late, a `ClockCheck` goes by both ways, which every leader answers at once. Copies go only if the spare way alone answers twice in a row, and
-stop when the direct way answers. That replaced five constants, and a long stall no longer costs the patience again every 100 ms. The Python producer does the same.
+stop when the direct way answers. That replaced six constants with two, and a long stall no longer costs the patience again every 100 ms. The Python producer does the same.
 
 | The leader at 3 million quotes a second | Copies a second |
 |---|--:|

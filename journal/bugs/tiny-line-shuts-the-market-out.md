@@ -34,6 +34,6 @@ It was a known issue, and has another cause. A new leader gives lines as long ag
 Each line is now judged by itself: one that comes back before anything was sent again has had no outage. The line that is slow to come gets the half second of any lost connection, and is named.
 
 The test that was expected to fail asked for a seal at 1,780 ms that does not name that line, which comes back only at 2,000. No rule can give that, since idleness is not logged.
-It now asks for 1,820 ms and both names, where the wait was 2,640.
+It now asks for 1,820 ms and both names. The old rule gives 2,640. On real processes three such windows are now sealed after 1,760 ms.
 
 One late quote on a thin line is not covered, since it comes from what is learnt of a line's delay. `OneLateQuoteOfAThinLiveLineDelaysNoLaterResult` is expected to fail.
