@@ -46,7 +46,8 @@ void prefetch_names(const wire::PackedResult& packed, const wire::ListView& list
       if (std::cmp_less(position, list.symbols_size())) visit(list.symbols().data() + position);
     }
   };
-  for_each_name([](const std::string* const* name) { __builtin_prefetch(name); });
+  for_each_name(
+      [](const std::string* const* name) { __builtin_prefetch(static_cast<const void*>(name)); });
   for_each_name([](const std::string* const* name) { __builtin_prefetch(*name); });
 }
 
