@@ -91,8 +91,8 @@ TEST_F(QuoteBatches, ThatWaitForTheLaneCountInAllThatTheSealerAsks) {
   *start.mutable_settings() = wire::default_settings();
   direct.apply(start);
   for (std::uint32_t i = 0; i < kSymbols; ++i) direct.intern(std::to_string(i));
-  std::vector<Quote> all;
-  for (std::uint32_t i = 0; i < kSymbols; ++i) all.push_back({kT, SymbolId{i}, {1}, {1}});
+  std::vector<Quote> all(kSymbols);
+  for (std::uint32_t i = 0; i < kSymbols; ++i) all[i] = {kT, SymbolId{i}, {1}, {1}};
   wire::QuotesRecord record;
   record.set_line("a");
   direct.apply(record, all);
