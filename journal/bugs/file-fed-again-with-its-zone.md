@@ -20,3 +20,6 @@ A first row alone would not do for dates, since two days may open alike, and a s
 The tests are `test_nor_is_it_if_the_last_file_opens_with_a_new_symbol` and the two after it.
 
 **Still open** for a bookmark of 0.8.0, which has none of this: `tests/bugs/test_zone_after_an_upgrade.py`. Refusing each western `--zone` after one would refuse every sound hourly loop once.
+
+**Later finds, by a tester (a model).** The fingerprint kept a day that came from the file's name, so a `--date` that corrected the name stored the file again. It now never has the day.
+And the venues of an opening snapshot counted as moves, so the day after a holiday was refused. Rows of one time no longer count. Both tests are in `tests/e2e/test_overlapping_files.py`.

@@ -35,3 +35,6 @@ It also found `5.csv`, `7203.csv` and a lone `btcusdt.csv` still named `spot`. N
 
 Parquet below `symbol=` was also refused for names such as `AAPL_NBBO` and `Q1`, and for overlapping `data-0` and `data-1`. That folder was a column of the table, so any name passes. Files whose names differ by more than a number are still compared, which keeps two contracts apart.
 Databento's billionths under $0.001 passed for whole prices. If they differ and are all multiples of its finest tick, the job now asks. One such price alone still passes, since 42,000 may be an index. The tests are in `tests/e2e/parquet_cases.py`.
+
+**A later find, by a tester (a model).** Taking `LAST` or `BP` and `AP` for prices below any symbol's folder made a wide table with the ticker `MID`, below `instrument=equities`, into the one symbol `equities`.
+That now holds only below `symbol=` or `ticker=`. Under a looser key the reader asks for `--layout`. Test: `Paths.TickersThatMayBePricesAreAskedAboutBelowASymbol`.

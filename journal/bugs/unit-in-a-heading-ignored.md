@@ -15,3 +15,5 @@ That fix read footnotes as it reads titles, and another tester found it refusing
 A third tester found that this let "in 1,000 USD", "x1000", "£m" and "GBp" through, and a negative row `INTEREST` vouch for signs. Those words are now listed too. It remains a list, so others will get through.
 
 That tester also found sound files refused, which now pass: a lone short in `RDSa.L` or `BRKb`, "Weight vs Benchmark", "Allocation Drift", "up to one million dollars" and a telephone number. A lone short in the stock `LOAN` still needs a flag, since a loan is spelt the same.
+
+**A later find, by a tester (a model).** "Dates are in MM/DD/YYYY" was taken for millions, and the file refused. Both readers now pass over that. The case is in `tests/browser/test_one_reading.py`.

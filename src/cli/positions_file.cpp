@@ -89,7 +89,7 @@ bool is_negative(const std::string& percentage) {
 /// A remark may be prose, in which "p.m." and "$1 million" are no units.
 bool speaks_of_unit(const std::string& remark) {
   static const std::regex unit{
-      R"((^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm|gbx)\b)",
+      R"((^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm(?![-/.]dd)|gbx)\b)",
       std::regex::icase};
   static const std::regex hundredths{R"(\b(GBp|ZAc)\b)"};
   static const std::regex prose{R"((up to|than) (a|one|two|five|ten) \w+|\d{3} 000 \d{3})",

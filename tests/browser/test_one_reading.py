@@ -39,6 +39,7 @@ PLAIN = [
         ("Weight vs Benchmark", "-1.2%"), ("Allocation Drift", "-1.2%"))),
     "Symbol,Value\nXOM,12\nCVX,-8\nInsured up to one million dollars. Call 0800 000 123\n",
     'Symbol,Value\nXOM,12\nCVX,-8\n"Made at 4:05 p.m. Insured up to $500,000, or $1 million."\n',
+    "Symbol,Value\nXOM,12\nCVX,-8\nDates are in MM/DD/YYYY format\n",
     "Symbol,Market Value (in EUR)\nXOM,12\nCVX,-8\n",
 ]
 

@@ -110,6 +110,24 @@ def test_files_are_not_stored_again_under_another_date(cluster, tmp_path):
     assert stored(cluster) == 48
 
 
+def test_nor_is_a_file_whose_name_gave_the_day(cluster, tmp_path):
+    file = save(tmp_path, {"ticks_2025-03-10.csv": clock_rows(0, 12)})
+    cluster.run("feed", file)
+    done = cluster.run("feed", file, "--date", "2025-03-11", check=False)
+    assert done.returncode == 1 and stored(cluster) == 12
+
+
+def test_days_may_open_with_the_same_snapshot_of_several_venues(cluster, tmp_path):
+    snapshot = "time,symbol,exchange,bid,ask\n" + "".join(
+        f"04:00:00,S{symbol},{venue},100.0{rank},100.{19 - rank}\n"
+        for symbol in range(6) for rank, venue in enumerate("NQP"))
+    cluster.run("feed", save(tmp_path, {"holiday.csv": snapshot}), "--date", "2025-03-10")
+    before = stored(cluster)
+    day = snapshot + "09:30:00,S0,N,100.05,100.10\n"
+    cluster.run("feed", save(tmp_path, {"next.csv": day}), "--date", "2025-03-11")
+    assert stored(cluster) == 2 * before + 1
+
+
 def test_days_may_start_alike_and_a_snapshot_may_stay_the_same(cluster, tmp_path):
     days = [clock_rows(0, 12), clock_rows(0, 12).replace("102", "103"), *[clock_rows(0, 1)] * 2]
     for day, content in enumerate(days, 10):

@@ -100,7 +100,7 @@ def test_a_dead_line_is_told_though_all_prices_come_together(tmp_path):
         now = int(time.time())
         opens = now // 10 * 10 - 294
         days = []
-        for ago in 7, 2, 1, 0:
+        for ago in range(7, -1, -1):  # A whole week, whatever today is.
             prices = prices_of(noise(70, 40, seed=ago))
             if ago == 0:
                 prices.iloc[32:, 1:] = np.nan
@@ -121,7 +121,7 @@ def test_a_market_in_which_only_a_future_goes_on_is_told_unless_it_usually_close
     """The stocks stop after 15 live seconds. On the earlier days they did so too, or went on."""
     opens = int(time.time()) - 100
     days = []
-    for ago in 7, 2, 1, 0:  # A weekend goes by other weekends.
+    for ago in range(7, -1, -1):  # A whole week, whatever today is.
         prices = prices_of(noise(400, 40, seed=ago))
         if is_usual or ago == 0:
             prices.iloc[115:, 1:] = np.nan

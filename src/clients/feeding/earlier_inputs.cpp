@@ -29,16 +29,22 @@ std::uint32_t short_hash(std::string_view symbol) {
 std::optional<EarlierInputs::Fingerprint> fingerprint(const FirstRow& row,
                                                       std::span<const Quote> first,
                                                       std::span<const std::string> symbols) {
-  std::map<SymbolId, std::uint64_t> prices;
+  struct Last {
+    UnixNanos time;
+    std::uint64_t prices;
+  };
+  std::map<SymbolId, Last> lasts;
   std::uint64_t hash = row.own_hash;
   QuoteHasher hasher;
   int moves = 0;
   for (Quote quote : first) {
     const std::uint64_t own = fold(fold(0, quote.bid.nanos), quote.ask.nanos);
-    std::uint64_t& last = prices.try_emplace(quote.symbol, own).first->second;
+    const Last seen{quote.time, own};
+    const Last last = std::exchange(lasts.try_emplace(quote.symbol, seen).first->second, seen);
     quote.time -= first.front().time.time_since_epoch();
     hash = fold(hash, hasher(quote, symbols));
-    if (std::exchange(last, own) == own || ++moves < kTellingMoves) continue;
+    // Several rows of one time are a snapshot's venues.
+    if (last.prices == own || last.time == seen.time || ++moves < kTellingMoves) continue;
     return {{static_cast<std::uint32_t>(hash), std::chrono::floor<seconds>(row.time)}};
   }
   return std::nullopt;

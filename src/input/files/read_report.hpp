@@ -51,7 +51,7 @@ struct FirstRow {
 
   /// Of its symbol, its prices, and its time as written. Cursors store it.
   std::uint64_t hash = 0;
-  /// The same without the day, if --date gave that. Cursors do not store it.
+  /// The same without the day that --date or the file's name gave. Cursors do not store it.
   std::uint64_t own_hash = 0;
   UnixNanos time;
   Clock clock = kOwnZone;

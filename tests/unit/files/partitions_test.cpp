@@ -161,6 +161,13 @@ TEST_F(Paths, HeadingsOfPricesInCapitalsAreNoTickersBelowASymbol) {
               ElementsAre("1739284200 B 1 1"));
 }
 
+TEST_F(Paths, TickersThatMayBePricesAreAskedAboutBelowASymbol) {
+  for (const std::string pair : {"MID,IBM", "BP,AP"}) {
+    const std::string table = "time,AAPL," + pair + ",XOM\n1739284200,230,34,35,110\n";
+    EXPECT_THAT(error_of(write("instrument=equities/part-0.csv", table)), HasSubstr("--layout"));
+  }
+}
+
 TEST_F(Paths, TradesOfVenuesAreOneSeriesUnlessTheirPricesLieApart) {
   const auto trades = [](int price) {
     return fmt::format("ts,symbol,price\n1739284200,A,{0}\n1739284202,A,{0}\n", price);

@@ -70,7 +70,7 @@ export const speaksOfUnit = (text) => UNIT.test(text);
 
 /** A remark may be prose, in which "p.m." and "$1 million" are no units. */
 const REMARK_OF_UNIT =
-  /(^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm|gbx)\b/i;
+  /(^|[^\d\s])\s*\b(thousand|[mb]illion|lakh|crore|tausend|pence\b|cents\b|ml?n\b|mio\b|tsd\b)|(^|[^\d,.])000s?\b|(\$|£|€|usd|eur|gbp|chf) ?(k|mm?|bn)\b|\b[kmt](usd|eur|gbp|chf)\b|\b(in|x) ?(1[,.' ]?000s?|mm(?![-/.]dd)|gbx)\b/i;
 const PROSE = /(up to|than) (a|one|two|five|ten) \w+|\d{3} 000 \d{3}/gi;
 const HUNDREDTHS = /\b(GBp|ZAc)\b/;
 

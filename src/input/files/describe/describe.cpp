@@ -277,6 +277,9 @@ bool is_first_of_its_kind(const Partition& folder, const Header& header, Keys us
               shown(folder.key));
 }
 
+/// Whether a folder with this key can name nothing but a symbol.
+bool is_firm_key(std::string_view key) { return key.starts_with("sym") || key == "ticker"; }
+
 /// A folder such as instrument=spot may hold files that are named for their symbols. Under such a
 /// loose key, any other name of a text file may be one. Elsewhere it takes a name in capitals, and
 /// others are compared across files, as folders are.
@@ -286,7 +289,7 @@ void doubt_folders_symbol(Layout& layout, const Header& header, const ReadOption
   const std::string& value = header.path_cells[*layout.symbol - layout.width()];
   const bool is_count = name.size() < 4 && leading_digits(name) == name.size();
   const std::string& key = header.keys[*layout.symbol];
-  const bool is_firm = key.starts_with("sym") || key == "ticker";
+  const bool is_firm = is_firm_key(key);
   const bool is_loose = !header.types && !name.empty() && !is_firm;
   if ((is_count && !is_loose) || heading_key(name) == heading_key(value)) return;
   // That folder was a column of the table, whose pieces may have any name and a number.
@@ -304,12 +307,20 @@ void doubt_folders_symbol(Layout& layout, const Header& header, const ReadOption
 }
 
 /// Parquet's folders were columns of its table, so a symbol's folder makes that one long.
-bool is_table_of_tickers(const Header& header, const ReadOptions& given) {
+bool is_table_of_tickers(const Header& header, std::span<const Partition> folders,
+                         const ReadOptions& given) {
   const auto has = [&](Keys usual) { return find_heading(header.keys, usual).has_value(); };
-  return !header.types && header.headings.size() > 2 && !has(headings::kPrice) &&
-         !(has(headings::kBid) && has(headings::kAsk)) &&
-         std::all_of(header.headings.begin() + 1, header.headings.end(), could_be_ticker) &&
-         choose_shape(header, given) == Shape::kWide;
+  const bool has_sides = has(headings::kBid) && has(headings::kAsk);
+  const auto is_firm = [](const Partition& folder) { return is_firm_key(heading_key(folder.key)); };
+  if (header.types || header.headings.size() <= 2 ||
+      ((has_sides || has(headings::kPrice)) && std::ranges::any_of(folders, is_firm)) ||
+      !std::all_of(header.headings.begin() + 1, header.headings.end(), could_be_ticker) ||
+      choose_shape(header, given) != Shape::kWide) {
+    return false;
+  }
+  if (!has_sides) return true;
+  throw Error("the headings {} may be symbols or fields; give --layout wide or long",
+              listed(header));
 }
 
 /// Adds a column for each folder above the file that a flag names, or that a long table would read.
@@ -318,7 +329,7 @@ std::vector<Partition> add_folders(Header& header, std::string_view file,
                                    const ReadOptions& given) {
   std::vector<Partition> folders = partitions_of(file);
   const bool is_open = !given.is_saved && header.fields.empty() && given.shape != Shape::kWide &&
-                       (folders.empty() || !is_table_of_tickers(header, given));
+                       (folders.empty() || !is_table_of_tickers(header, folders, given));
   const auto add_if = [&](const auto& is_read) {
     std::erase_if(folders, [&](const Partition& folder) {
       const auto is_same = [&](const std::string& heading) { return folder.is_headed(heading); };

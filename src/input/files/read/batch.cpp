@@ -427,7 +427,7 @@ class BatchParser {
       return hash;
     };
     row.hash = hash_with(day ? day->time_since_epoch().count() : 0);
-    row.own_hash = options_.date.empty() ? row.hash : hash_with(0);
+    row.own_hash = hash_with(0);
     const std::optional<absl::TimeZone>& zone = layout_.time_style.zone;
     if (zone) row.offset = zone->At(absl::FromUnixNanos(count(quote.time))).offset * 1s;
     if (layout_.calendar || times_.written_offset()) return row;
