@@ -209,5 +209,57 @@ TEST(EarlySabotage, AGroupThatCouldTakeOneMore) {
       "extends a group");
 }
 
+/// A lone gateway's log goes back to between a version's groups and its graph. Screens then get the
+/// same groups and graph twice, with two different times for the graph.
+TEST(AnEarlyResult, IsMadeWholeAgainByALogThatHasLostItsGraph) {
+  Scenario scenario(1, {.gateways = 1, .lines = {{.opens = World::kStart, .lag = 20ms}}});
+  World& world = scenario.world;
+  for (const NodeSpec* spec : scenario.deployment.cluster().with_role(RoleKind::kCorrelator)) {
+    world.network().conditions.extra_delay[spec->name] = 30ms;
+  }
+  restart_judges_with(scenario, {kTinyArenas});
+  const Version version = scenario.now() + 1s;
+  DiskImage with_groups;
+  world.network().inspector = [&](auto&, const std::string& to, wire::Message& message) {
+    const wire::Result& result = message.archive().result();
+    if (with_groups.empty() && to.starts_with("publisher") && result.view() == "default" &&
+        result.version() == count(version) && result.graph_pending()) {
+      with_groups = world.machine("gateway-1").sim_disk().durable_image();
+    }
+    return true;
+  };
+  world.run_for(version + 500ms - world.true_time());
+  world.network().inspector = nullptr;
+  ASSERT_FALSE(with_groups.empty());
+
+  const auto go_back = [&](Machine& gateway) { gateway.sim_disk().restore(with_groups); };
+  // While the line is away the version stays the newest, which publishers serve from either log.
+  scenario.faults.inject(Fault::kKill, "producer-0", 2s);
+  ASSERT_TRUE(scenario.lose_tail(go_back, 100ms));
+  inject_on_all(scenario, RoleKind::kJudge, Fault::kKill, 10ms);
+  inject_on_all(scenario, RoleKind::kPublisher, Fault::kKill, 10ms);
+  expect_recovery_and_promises(scenario, 1s);
+
+  const auto stored_in = [&](const LogCopy& log) {
+    const auto found = std::ranges::find_if(log.results, [&](const wire::Result& result) {
+      return result.view() == "default" && result.version() == count(version);
+    });
+    return found == log.results.end() ? wire::Result{} : *found;
+  };
+  const wire::Result before = stored_in(scenario.history.logs.front());
+  const wire::Result after = stored_in(scenario.history.logs.back());
+  EXPECT_EQ(after.decided_at_ns(), before.decided_at_ns());
+  EXPECT_GT(after.whole_at_ns(), before.whole_at_ns());
+  EXPECT_EQ(after.digest(), before.digest());
+
+  // Screens may have only the times that one of the logs had.
+  for (wire::Result& result : scenario.history.logs.back().results) {
+    if (result.whole_at_ns() == after.whole_at_ns())
+      result.set_whole_at_ns(after.whole_at_ns() + 1'000'000);
+  }
+  EXPECT_THAT(find_breaches(scenario.history),
+              Contains(HasSubstr(fmt::format("one-answer: looking up {} in", count(version)))));
+}
+
 }  // namespace
 }  // namespace comove::sim
