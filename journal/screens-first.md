@@ -59,6 +59,8 @@ Such a machine is full from the step until the last result: judge 150 ms, screen
 | A screens' thread passes over a view that another is encoding | Each had waited 6 ms a close, in 12 waits, probably for a holder of the lock that had lost its core. The waits were not counted again. |
 | A result's names are prefetched | Unpacking takes 0.7 to 0.9 ms of a close's 80, for 2.2 to 3.6. |
 
+All of it together, on a new seed and while CI ran on the same cores, gave a p99 of 132, 90 and 119, in turn with 204, 248 and 152 for the session's start. Only judges and publishers changed between those.
+
 **The search.** Below an unproven rank, 2,078 of 3,382 proofs failed, and all took 759 ms where the local search took 571. Without them the groups have 99.96% of the members that a search 100 times as long finds, as before (99.95), and the same 95.5% are proven.
 The worst single result of 2,400 had 96.5% for 97.1. Trying the first rank's proof only every fourth version, while it fails, gave 86 ms and 3.1, but lost 0.6 points of proofs, and was not kept.
 
