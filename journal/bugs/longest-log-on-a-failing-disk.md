@@ -16,7 +16,7 @@ The copy is acknowledged to nobody. It replaces entries only if it comes from a 
 | The failing one leads on three stored votes | Every full disk would then stand for election. |
 
 **Tests.** `Stranded.*`, in place of the test that was expected to fail. Without the rule, all 24 of those that must open the gate fail. A patched build copied from any follower whenever it missed the leader: 2,801 copies in 300 random runs lost nothing.
-`gate.pml` loses nothing with `COPYING`, and loses an entry with `ANY_LOG_IS_COPIED`. Replacing entries takes an election and an append together, which is too large for the tests. Run once, that had met no loss after 20 million states.
+`gate.pml` loses nothing with `COPYING`, and loses an entry with `ANY_LOG_IS_COPIED`. Replacing entries takes an election and an append together, which is too large for the tests. One run of that was stopped unfinished after 40 minutes and 36 million states, with no loss.
 
 **Cost.** Two messages, which 0.8.0 ignores. So the wait remains while the failing gateway, or both sound ones, run that release.
 
