@@ -1,8 +1,11 @@
 """Who sees a list view, in a secured cluster."""
 
 import asyncio
+import contextlib
 import json
+import re
 import ssl
+import time
 import tomllib
 from urllib.parse import quote
 
@@ -23,6 +26,7 @@ READ, ARCHIVE, QUERY, PAGE, NEXT, WITH_PRIVATE = 3, 8, 5, 6, 3, 70
 RULES = 250  # A reader of earlier rules is refused steps and records, and so would see nothing.
 KINDS = {"summary": 1, "steps": 2, "results": 3, "newest": 4, "records": 5, "definition": 70,
          "catalog changes": 71}
+LEASE_S = 2  # A revocation takes effect within this.
 
 
 @pytest.fixture(scope="module")
@@ -38,12 +42,32 @@ def newest(ask_as, view):
     return wait_for(lambda: (got := ask_as("GET", f"/v1/latest?view={view}"))[0] == 200 and got[1])
 
 
-def read_until(stream, text):
+def drain(stream):
+    """All that has come by now."""
     read = b""
-    while text not in read:
-        read += (more := stream.recv(1 << 20))
-        assert more, "the stream has ended"
+    stream.setblocking(False)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        while True:
+            read += (more := stream.recv(1 << 20))
+            assert more, "the stream has ended"
     return read
+
+
+def read_until(stream, is_enough):
+    read = bytearray()
+
+    def has_enough():
+        read.extend(drain(stream))
+        return is_enough(read)
+
+    wait_for(has_enough)
+    return read
+
+
+def energy_versions(read):
+    """Those of the results that name XOM."""
+    results = (text for text in read.split(b'{"type":"result"')[1:] if b"XOM" in text)
+    return [int(re.search(rb'"version":(\d+)', text)[1]) for text in results]
 
 
 def test_a_private_view_is_like_none_and_its_name_is_free(cluster):
@@ -245,13 +269,17 @@ def test_a_publisher_that_is_cut_off_from_the_log_serves_nothing_private(cluster
     for path in paths:
         wait_for(lambda: ask(cluster, "GET", path, hal.token).status == 200)
     stream = open_stream(cluster, publishers(cluster)[0], hal.token, "?view=own")
+    read = read_until(stream, energy_versions)
     with frozen(cluster.nodes("gateway")[1:]):
-        read_until(stream, b'"no quorum"')
+        cut_at = time.monotonic()
+        time.sleep(LEASE_S)
+        read += read_until(stream, lambda more: b'"no quorum"' in (read + more).split(b"XOM")[-1])
         for path in paths:
-            wait_for(lambda: ask(cluster, "GET", path, hal.token).status != 200)
             response = ask(cluster, "GET", path, hal.token)
             assert response.status == 503 and "XOM" not in response.body
-        assert b"XOM" not in read_until(stream, b"heartbeat")
+        later = read_until(stream, lambda more: b"heartbeat" in more)
+        assert b"XOM" not in later + drain(stream)
+        last_of_cut = max(energy_versions(read)) + time.monotonic() - cut_at
     with stream:
-        read_until(stream, b"XOM")
+        read_until(stream, lambda more: max(energy_versions(more), default=0) > last_of_cut)
     wait_for(lambda: newest(hal, "own")["version"] > version)
