@@ -92,6 +92,16 @@ TEST_F(HedgedLine, SendsNoCopiesToALogThatHasBecomeSlower) {
   EXPECT_EQ(run(1s, 1ms).questions, 0);
 }
 
+TEST_F(HedgedLine, SendsNoCopiesWhenBothWaysHaveBecomeSlow) {
+  run(1s, 1ms);
+  const Outcome first = run(1s, 60ms, 62ms);
+  EXPECT_GT(first.questions, 0);
+  EXPECT_EQ(first.hedged_ms, 0);
+  const Outcome second = run(1s, 60ms, 62ms);
+  EXPECT_EQ(second.questions, 0);
+  EXPECT_EQ(second.hedged_ms, 0);
+}
+
 TEST_F(HedgedLine, SendsNoCopiesForALeadersPauses) {
   is_paused = [](Instant now) { return now.time_since_epoch() % 200ms < 60ms; };
   for (const std::uint64_t quotes : {10, 300, 3000}) {
@@ -106,6 +116,37 @@ TEST_F(HedgedLine, SendsNoCopiesIfTheSpareWayWinsOnlyOnce) {
   run(1s, 1ms);
   commit = 60ms;
   EXPECT_EQ(run(1s, 5ms).hedged_ms, 0);
+}
+
+TEST(Hedge, SendsFewCopiesToAnOverloadedLogButStillNoticesAStall) {
+  Hedge hedge;
+  Instant now{1h};
+  std::uint64_t sent = 0;
+  // The worst case: a question by the main way waits behind the backlog, and the spare has none.
+  std::deque<std::uint64_t> asked_behind;
+  const auto is_hedging = [&] {
+    if (hedge.take_question(now)) {
+      asked_behind.push_back(sent);
+      hedge.note_spare_answer();
+    }
+    return hedge.is_on();
+  };
+  int hedged_ms = 0;
+  // Every 40 ms the log acknowledges half of what has been sent.
+  for (int ms = 1; ms <= 4000; ++ms, now += 1ms) {
+    if (ms % 40 == 0) {
+      hedge.note_acknowledged(sent / 2, now);
+      for (; !asked_behind.empty() && asked_behind.front() <= sent / 2; asked_behind.pop_front()) {
+        hedge.start_afresh(now);
+      }
+    }
+    hedged_ms += is_hedging() ? 1 : 0;
+    hedge.note_sent(sent += 3000, now);
+  }
+  EXPECT_LT(hedged_ms, 200);
+  EXPECT_FALSE(hedge.is_on());
+  for (const Instant end = now + 1s; now < end; now += 1ms) is_hedging();
+  EXPECT_TRUE(hedge.is_on());
 }
 
 TEST(Hedge, LetsAnOverloadedLogReadItsBacklogButStillNoticesAStall) {
