@@ -18,10 +18,19 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 
 constexpr Work kWork = 1'000'000;
-constexpr ArenaLimits kSmall{.most_products = 0, .many_members = 0, .large = 300};
+
+/// Whether later groups are mended side by side, as in a crash, or in turn, as on a usual day.
+class EitherMending : public testing::TestWithParam<bool> {
+ protected:
+  static std::size_t many_members(std::size_t lowered) {
+    return GetParam() ? lowered : ArenaLimits{}.many_members;
+  }
+
+  const ArenaLimits small{.most_products = 0, .many_members = many_members(0), .large = 300};
+};
 
 /// A market of 1,500 with three groups, whose chooser is told only its own last groups.
-class Choosing : public testing::Test {
+class Choosing : public EitherMending {
  protected:
   void SetUp() override { begin({range(0, 60), range(700, 45), range(1400, 30)}); }
 
@@ -50,12 +59,12 @@ class Choosing : public testing::Test {
 
   Market market{1, 1500, settings()};
   Crew crew{3};
-  Chooser chooser{1, crew, kSmall};
+  Chooser chooser{1, crew, small};
   Chooser::Hints hints;
   std::size_t searched = 0;
 };
 
-TEST_F(Choosing, FollowsItsGroupsInASmallPartOfTheMarket) {
+TEST_P(Choosing, FollowsItsGroupsInASmallPartOfTheMarket) {
   for (int i = 0; i < 20; ++i) {
     market.run(1);
     EXPECT_EQ(choose(), market.groups);
@@ -63,7 +72,7 @@ TEST_F(Choosing, FollowsItsGroupsInASmallPartOfTheMarket) {
   }
 }
 
-TEST_F(Choosing, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
+TEST_P(Choosing, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
   // One that fits among the loudest, one that is larger, and one that is swept.
   for (const auto& [slots, size] :
        {std::pair{range(100, 40), 30}, {range(150, 140), -30}, {range(800, 500), 30}}) {
@@ -78,7 +87,7 @@ class ChoosingSmallGroups : public Choosing {
   void SetUp() override { begin({range(0, 60), range(700, 45), range(1400, 8)}); }
 };
 
-TEST_F(ChoosingSmallGroups, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
+TEST_P(ChoosingSmallGroups, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
   for (const auto& [slots, size] :
        {std::pair{range(100, 12), 30}, {range(150, 200), -30}, {range(800, 500), 30}}) {
     market.jump(slots, size);
@@ -86,7 +95,7 @@ TEST_F(ChoosingSmallGroups, ShowsAGroupInTheVersionOfTheStepThatMakesIt) {
   }
 }
 
-TEST_F(ChoosingSmallGroups, ShowsAGroupInTheVersionAtWhichTheStepThatHidItLeaves) {
+TEST_P(ChoosingSmallGroups, ShowsAGroupInTheVersionAtWhichTheStepThatHidItLeaves) {
   const Clique hidden = range(200, 20);
   Returns returns = market.draw();
   for (const Vertex v : hidden) returns[v] = v % 2 == 0 ? 60'000 : -60'000;
@@ -98,7 +107,7 @@ TEST_F(ChoosingSmallGroups, ShowsAGroupInTheVersionAtWhichTheStepThatHidItLeaves
   EXPECT_THAT(choose(), Contains(hidden));
 }
 
-TEST_F(Choosing, FindsItsGroupsAgainInTheVersionAtWhichACrashLeaves) {
+TEST_P(Choosing, FindsItsGroupsAgainInTheVersionAtWhichACrashLeaves) {
   market.jump(range(0, 1500), -30);
   EXPECT_GT(choose().front().size(), 1400);
   for (const int steps : {1, 1, 1, 96}) {
@@ -109,7 +118,7 @@ TEST_F(Choosing, FindsItsGroupsAgainInTheVersionAtWhichACrashLeaves) {
   EXPECT_EQ(choose(), market.groups);
 }
 
-TEST_F(Choosing, KeepsWhatItPreparedForACrashsLeavingThoughLaterPreparingIsStopped) {
+TEST_P(Choosing, KeepsWhatItPreparedForACrashsLeavingThoughLaterPreparingIsStopped) {
   market.jump(range(0, 1500), -30);
   choose();
   market.run(99);
@@ -127,7 +136,7 @@ TEST_F(Choosing, KeepsWhatItPreparedForACrashsLeavingThoughLaterPreparingIsStopp
   }
 }
 
-TEST_F(Choosing, KeepsTheGroupOfASecondCrashWhenTheFirstLeaves) {
+TEST_P(Choosing, KeepsTheGroupOfASecondCrashWhenTheFirstLeaves) {
   market.jump(range(0, 1500), -30);
   market.run(50);
   market.jump(range(0, 1200), -30);
@@ -138,7 +147,7 @@ TEST_F(Choosing, KeepsTheGroupOfASecondCrashWhenTheFirstLeaves) {
   EXPECT_EQ(choose().front(), range(0, 1200));
 }
 
-TEST_F(ChoosingSmallGroups, TakesUpALeadFromTheFarm) {
+TEST_P(ChoosingSmallGroups, TakesUpALeadFromTheFarm) {
   market.groups.insert(market.groups.begin(), range(900, 70));
   market.run(100);
   hints.leads = {range(900, 20)};
@@ -146,20 +155,20 @@ TEST_F(ChoosingSmallGroups, TakesUpALeadFromTheFarm) {
   EXPECT_EQ(choose(), market.groups);
 }
 
-TEST_F(Choosing, StartsFromNothing) {
+TEST_P(Choosing, StartsFromNothing) {
   hints = {};
   EXPECT_EQ(choose(), market.groups);
 }
 
-TEST(Chooser, GivesSoundGroupsWhateverItIsToldAndTheSameWithAnyCrew) {
+TEST_P(EitherMending, GivesSoundGroupsWhateverItIsToldAndTheSameWithAnyCrew) {
   Random random(7);
   // A low threshold in a short window makes a dense graph of overlapping groups.
   Market market(2, 500, settings_for({}, 30, 2500));
   market.groups = {range(0, 400), range(100, 150), range(350, 150)};
   market.run(30);
   Crew crew(4);
-  Chooser alone(1, Crew::alone(), kSmall);
-  Chooser helped(1, crew, kSmall);
+  Chooser alone(1, Crew::alone(), small);
+  Chooser helped(1, crew, small);
   for (int i = 0; i < 30; ++i) {
     Chooser::Hints hints;
     for (Groups* sets : {&hints.previous, &hints.leads}) {
@@ -177,7 +186,7 @@ TEST(Chooser, GivesSoundGroupsWhateverItIsToldAndTheSameWithAnyCrew) {
   }
 }
 
-TEST(Chooser, GivesSoundGroupsInEveryKindOfViewThroughLoudSteps) {
+TEST_P(EitherMending, GivesSoundGroupsInEveryKindOfViewThroughLoudSteps) {
   for (const Kind kind : kKinds) {
     Random random(9);
     wire::Settings settings = settings_for(kind, 40, 4000);
@@ -185,7 +194,7 @@ TEST(Chooser, GivesSoundGroupsInEveryKindOfViewThroughLoudSteps) {
     Market market(3, 700, settings);
     market.groups = {range(0, 200), range(150, 150), range(280, 90), range(500, 40), range(600, 9)};
     market.run(50);
-    Chooser chooser(1, Crew::alone(), {.most_products = 0, .many_members = 500});
+    Chooser chooser(1, Crew::alone(), {.most_products = 0, .many_members = many_members(500)});
     Chooser::Hints hints;
     for (int i = 0; i < 40; ++i) {
       market.jump(range(random.below(400), random.below(300)),
@@ -233,13 +242,13 @@ TEST(Chooser, CallsAShortListCompleteInAWideMarketOnlyOnceItHasForeseenAllPairs)
   EXPECT_TRUE(prepared.complete);
 }
 
-TEST(Chooser, FindsAGroupThatNoLeadTellsOfThoughItNeverPrepares) {
+TEST_P(EitherMending, FindsAGroupThatNoLeadTellsOfThoughItNeverPrepares) {
   wire::Settings settings = settings_for({}, 100, 5500);
   settings.set_groups(3);
   Market market(5, 900, settings);
   market.groups = {range(0, 200), range(300, 150), range(600, 70), range(800, 40)};
   market.run(100);
-  Chooser chooser(1, Crew::alone(), kSmall);
+  Chooser chooser(1, Crew::alone(), small);
   // Each later one has lost some members, and has some strangers.
   Chooser::Hints hints{{range(0, 200), range(610, 70), range(795, 40)}};
   for (int i = 0; i < 15; ++i) {
@@ -313,7 +322,7 @@ TEST(Chooser, FindsTheSectorsThatACrashLeavesInTheVersionAtWhichItEnters) {
   EXPECT_GE(100 * total(chosen), 98 * total(team.groups()));
 }
 
-TEST_F(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
+TEST_P(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
   market.run(1);
   chooser.choose(market.window(), hints, kWork);
   std::stop_source stop;
@@ -322,6 +331,10 @@ TEST_F(Choosing, DoesAtTheCloseWhatItWasStoppedFromPreparing) {
   market.run(1);
   EXPECT_EQ(choose(), market.groups);
 }
+
+INSTANTIATE_TEST_SUITE_P(SideBySide, EitherMending, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(SideBySide, Choosing, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(SideBySide, ChoosingSmallGroups, testing::Bool());
 
 TEST(Way, IsAllPairsOnlyWhereAGroupMayTurnUpAnywhere) {
   const auto way = [](Vertex slots, const std::vector<Vertex>& sizes, bool was_short = false,
