@@ -151,3 +151,16 @@ does not inline them could run the wrong one. Nothing in the build reports that.
 sealed at the end. Seeds 100714 and 101167 both drew 997 ms, sealed each version about 1,012 ms after its close, and looked just before
 that. Sealing sooner would have left the line out, which the next assertion forbids. The bound is now the lag plus the sealer's own
 margin for a site, where that is over 1 s. It is unchanged for lags up to 0.7 s and in the other tests, and so are seeds and timing.
+
+## Cases that were lost while the leader was made faster
+
+A model that had not written these changes found three tests less strict than before. Every restored case passes, so no bug had been hidden.
+
+| Test | What had been lost | Now |
+|---|---|---|
+| A publisher that is cut off serves nothing private | Each path could serve private data for 60 s. The stream was read only up to a buffered heartbeat, and a leak in the cut would have passed for its resuming. | Each path must refuse the first request after the lease of 2 s. The stream is read up to the thaw, and must then bring a version newer than the cut. |
+| The hedge, in C++ and Python | A backlog that grows, and both ways being slow | Both are back. The direct way's question waits behind the backlog and the spare's does not, with the old bound of 200 ms of copies. Two slow ways bring no copies at all. |
+| `Choosing`, and three tests of `Chooser` | They had moved to the path that mends later groups side by side, which usual markets do not take. | They run on both paths. The cluster simulations keep their threshold of 12 members, so they take the usual path only below that. |
+
+We first meant to give each path 2 s from the stream's `no quorum`. Counting the lease from the cut is stricter, and a busy machine can only make the request later.
+The election test that now leaves a slow line out is [a cost of its fix](bugs/tiny-line-shuts-the-market-out.md#an-election-doubles-the-wait-for-a-stalled-line).

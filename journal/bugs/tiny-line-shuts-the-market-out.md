@@ -36,4 +36,7 @@ Each line is now judged by itself: one that comes back before anything was sent 
 The test that was expected to fail asked for a seal at 1,780 ms that does not name that line, which comes back only at 2,000. No rule can give that, since idleness is not logged.
 It now asks for 1,820 ms and both names. The old rule gives 2,640. On real processes three such windows are now sealed after 1,760 ms.
 
+**Cost.** The old test also had a half that passed: only the stalled line was missing from that version. That is given up. A line that takes over half a second to reach the new leader
+is now left out of the version too, which is marked and names it, where the doubled wait had let it in. The bound is also 40 ms looser than the one that the test had hoped for.
+
 One late quote on a thin line is not covered, since it comes from what is learnt of a line's delay. `OneLateQuoteOfAThinLiveLineDelaysNoLaterResult` is expected to fail.
