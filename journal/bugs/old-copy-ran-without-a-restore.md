@@ -24,6 +24,18 @@ The note is the file `lost`. `status` fails and `ComoveLogLostEntries` fires unt
 
 **What no system could know.** Take a snapshot of every machine at time A, acknowledge a quote to a producer that then ends, and put the snapshots back, with no upload in between. Every bit that the system can read is as in a run that was only paused at A, and that run must go on.
 
-**Cost.** One small synced file at each start. Whoever copies most gateways' folders to new disks at once must delete that file.
+**Cost.** One small synced file at each start, each stop and each minute. Whoever copies most gateways' folders to new disks at once must delete that file.
 
 **Tests.** `tests/operations/test_old_folders.py`. Tests that put back copies to stand for snapshots now leave out `born`.
+
+**What the fix missed.** Another model tester copied running gateways and wrote the copy back over the same files. `born` was made only at a start, so its text and its time of birth still agreed.
+It is now also made anew at a stop and every minute. That goes by a draft and a rename: removing it first would let a crash, a full disk or a backup meet a folder with no mark.
+A file's text is only ever its own time of birth, so no crash makes a sound folder a copy. A mark that is missing or foreign is not renewed, lest a stop bless a copy that was put there meanwhile.
+
+**Still open,** with tests in `tests/bugs/test_old_copies.py`:
+
+| Case | Why |
+|---|---|
+| A copy from the last minute before a crash, written back in place | No renewal came in between. One for each acknowledgement would add two syncs to every commit. |
+| A backup from 0.8.0 | It has no mark, and is bit for bit a folder that is being upgraded. |
+| No `LOST` after snapshots, if the publishers restarted too | They store their place only with a period of the index, every 1,024 steps. A file of its own for the place was not tried, for lack of time. |

@@ -1,11 +1,13 @@
 """An old copy of the log does not run in silence, if anything can show that it is old."""
 
 import shutil
+import signal
 
 import pytest
 
 from operations.test_procedures import send, stored
 from support import wait_for
+from support.cluster import frozen
 from support.nodes import NodeCluster
 
 SETTINGS = "window = 20\nmin_moves = 5"
@@ -70,6 +72,43 @@ def test_a_backup_that_is_written_over_the_folder_does_not_run_either(tmp_path):
         shutil.copytree(tmp_path / "gateway-1", cluster.folder / "gateway-1", dirs_exist_ok=True)
         cluster.start_nodes("gateway-1")
         assert settled_state(cluster) == "no log"
+
+
+def state_after_writing_back(tmp_path, how, awaits_renewal=False):
+    """Copies a running gateway, ends it after a later quote, and writes the copy over its files."""
+    with NodeCluster(tmp_path / "cluster", gateway=1) as cluster:
+        folder, backup = cluster.folder / "gateway-1", tmp_path / "gateway-1"
+        wait_for((folder / "born").exists)
+        with frozen([{"pid": cluster.running["gateway-1"].pid}]):
+            copy(cluster, ["gateway-1"], tmp_path)
+        send(cluster, "ACKNOWLEDGED")
+        if awaits_renewal:
+            wait_for(lambda: (folder / "born").read_text() != (backup / "born").read_text(), 180)
+        cluster.stop_nodes("gateway-1", how=how)
+        for file in folder.iterdir():
+            if not (backup / file.name).exists():
+                file.unlink()
+        shutil.copytree(backup, folder, dirs_exist_ok=True)
+        cluster.start_nodes("gateway-1")
+        return settled_state(cluster)
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL])
+def test_nor_does_one_that_was_made_while_the_gateway_ran(tmp_path, how):
+    assert state_after_writing_back(tmp_path, how, how == signal.SIGKILL) == "no log"
+
+
+def test_a_crash_while_the_mark_is_renewed_leaves_the_original(tmp_path):
+    with NodeCluster(tmp_path, gateway=1) as cluster:
+        send(cluster, "KEPT")
+        stop_marked(cluster, ["gateway-1"])
+        (tmp_path / "gateway-1/born.new").write_text("1 2\n" * 30)
+        for _ in range(2):
+            cluster.start_nodes("gateway-1")
+            assert settled_state(cluster) == "ready"
+            wait_for(lambda: not (tmp_path / "gateway-1/born.new").exists())
+            assert stored(cluster) == ["KEPT"]
+            cluster.stop_nodes("gateway-1")
 
 
 def test_folders_move_one_by_one_or_all_at_once_by_consent(tmp_path):

@@ -468,16 +468,6 @@ class Log final : public ReplicatedLog {
     turn();
   }
 
-  void mark_folder() {
-    if (!knows_births(env_.disk())) return;
-    attempt(
-        store_.sealed_segments().upkeep_lane(),
-        [&disk = env_.disk(), log = roster().lineage().identity()] { make_birthmark(disk, log); },
-        [](const std::string& error) {
-          if (!error.empty()) spdlog::warn("log: a copy of this folder will not show: {}", error);
-        });
-  }
-
   void wake() {
     if (!turn_) {
       turn_ = env_.after({}, [this] { turn(); });
@@ -505,7 +495,9 @@ class Log final : public ReplicatedLog {
     // Until then it may not know that the log has an archive.
     if (applier_.applied() >= store_.checkpoints().latest()->index()) retainer_.poll();
     start_record_.poll();
-    if (member_.has_rejoined() && !std::exchange(is_marked_, true)) mark_folder();
+    if (member_.has_rejoined()) {
+      birthmark_.poll(store_.sealed_segments().upkeep_lane(), roster().lineage().identity());
+    }
     if (const std::optional<Instant> until = member_.pump(); until && !shipment_) {
       shipment_ = env_.after(*until - env_.now(), [this] {
         shipment_.reset();
@@ -628,10 +620,10 @@ class Log final : public ReplicatedLog {
   Env& env_;
   Config config_;
   Listener& listener_;
+  Birthmark birthmark_{env_};
   Store store_;
   StartRecord start_record_;
   LossNote loss_{env_, store_.sealed_segments().upkeep_lane()};
-  bool is_marked_ = false;
   Reader reader_;
   std::shared_ptr<archive::Blobs> blobs_;
   archive::JoinedReader joined_;
