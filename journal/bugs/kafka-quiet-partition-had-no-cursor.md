@@ -20,3 +20,7 @@ The cursor now stays once a skipped message names a symbol, has a number with a 
 
 A third model got past that with whole prices, and a symbol under `code`. The rule listed signs of a quote, so what it did not list was lost. It now lists the exception: any digit outside the time holds the cursor, unless the message says `heartbeat`.
 A heartbeat with a counter and another name holds it too, as in 0.8.0, so retention can then make a restart ask for `--skip-lost`. Reading such a partition again from its start at each run was weighed: it needs no guess, but would hide what retention took in between.
+
+A fourth model showed that this was a step back after all: 0.8.0 went on after retention had taken `{"type":"ping","seq":7}`, and the new rule stopped. A sequence number is no price, so its digits now count no more than the time's.
+`keep-alive` counts as `heartbeat` does, and so do `ping`, `pong`, `hb` and `alive` in a field such as `type` or `op`. In any field they would have passed over the stock PING. A keep-alive with other digits and none of these words still holds the cursor, which loses nothing.
+The tests are `test_a_partition_of_numbered_heartbeats_moves_its_cursor`, and the case PING of the one above.

@@ -111,10 +111,10 @@ def test_a_cursor_with_no_shape_does_not_settle_between_two_prices(cluster, brok
     relay_until(cluster, broker, [9, 2, 3], "--price-column", "price")
 
 
-@pytest.mark.parametrize("symbol", ["symbol", "papier"])
-def test_a_partition_of_unknown_prices_waits_for_its_flags(cluster, kafka, symbol):
+@pytest.mark.parametrize("symbol, name", [("symbol", "B"), ("papier", "B"), ("papier", "PING")])
+def test_a_partition_of_unknown_prices_waits_for_its_flags(cluster, kafka, symbol, name):
     topic = kafka.topic(partitions=2)
-    topic.write({"ts": START + 7, symbol: "B", "kauf": 7, "verk": 8}, partition=1)
+    topic.write({"ts": START + 7, symbol: name, "kauf": 7, "verk": 8, "seq": 1}, partition=1)
     process = relay(cluster, topic.url)
     assert any("skipped" in line for line in process.stderr)
     for second in 1, 2, 3:
@@ -124,3 +124,17 @@ def test_a_partition_of_unknown_prices_waits_for_its_flags(cluster, kafka, symbo
     process.wait(60)
     relay_until(cluster, topic, [1, 2, 3, 7], "--bid-column", "kauf", "--ask-column", "verk",
                 "--symbol-column", symbol)
+
+
+@pytest.mark.parametrize("message", [
+    {"type": "ping", "seq": 7}, {"op": "pong", "id": 7}, {"status": "ok", "seq_no": 7},
+    {"type": "keep-alive", "node": "fh2"},
+])
+def test_a_partition_of_numbered_heartbeats_moves_its_cursor(cluster, kafka, message):
+    topic = kafka.topic(partitions=2)
+    topic.write(*[message] * 77, partition=1)
+    topic.write(quote(1))
+    relay(cluster, topic.url)
+    # A cursor begins with the next offset and the last.
+    wait_for(lambda: any(b"77 76 " in file.read_bytes()
+                         for file in cluster.folder.glob("gateway-?/segment-*")))

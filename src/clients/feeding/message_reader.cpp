@@ -60,20 +60,32 @@ std::uint64_t count_out_of_range(const ReadReport& report) {
   return rows;
 }
 
-/// Any digit outside its time may be a price, unless it calls itself a heartbeat and has neither a
-/// symbol nor a fraction.
+/// PING can be a stock, so the shorter words count only where a message tells its kind.
+bool says_heartbeat(std::string_view key, std::string_view text) {
+  static constexpr auto kKinds = std::to_array<std::string_view>(
+      {"type", "msgtype", "messagetype", "event", "eventtype", "kind", "op", "action", "method"});
+  static constexpr auto kWords = std::to_array<std::string_view>({"ping", "pong", "hb", "alive"});
+  const std::string word = heading_key(text);
+  return word == "heartbeat" || word == "keepalive" ||
+         (is_among(key, {kKinds}) && is_among(word, {kWords}));
+}
+
+/// Any digit outside its time and its counter may be a price, unless it calls itself a heartbeat
+/// and has neither a symbol nor a fraction.
 bool may_be_quote(std::string_view json) try {
+  static constexpr auto kCounters = std::to_array<std::string_view>(
+      {"seq", "seqno", "seqnum", "sequence", "sequencenumber", "msgseqnum", "counter", "nonce"});
   bool has_sign = false;
   const auto take = [&](JsonFields::Record record) {
     bool has_digit = false;
     bool is_heartbeat = false;
     for (const JsonFields::Field* field : record) {
       const std::string key = heading_key(last_name_of(field->path));
-      if (is_among(key, {headings::kTime})) continue;
+      if (is_among(key, {headings::kTime, kCounters})) continue;
       const bool has_fraction = field->text.find('.') != field->text.npos && is_number(field->text);
       has_sign |= has_fraction || is_among(key, {headings::kSymbol});
       has_digit |= field->text.find_first_of("0123456789") != field->text.npos;
-      is_heartbeat |= heading_key(field->text) == "heartbeat";
+      is_heartbeat |= says_heartbeat(key, field->text);
     }
     has_sign |= has_digit && !is_heartbeat;
   };
