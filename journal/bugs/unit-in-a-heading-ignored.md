@@ -16,4 +16,6 @@ A third tester found that this let "in 1,000 USD", "x1000", "£m" and "GBp" thro
 
 That tester also found sound files refused, which now pass: a lone short in `RDSa.L` or `BRKb`, "Weight vs Benchmark", "Allocation Drift", "up to one million dollars" and a telephone number. A lone short in the stock `LOAN` still needs a flag, since a loan is spelt the same.
 
+For a while only the command's reading of `RDSa.L` and `BRKb` was tested, as a model tester noticed. The screen's totals leave out what the market lacks, so the shared test could not hold them. They now have a market of their own, and the screen agrees with the command.
+
 **A later find, by a tester (a model).** "Dates are in MM/DD/YYYY" was taken for millions, and the file refused. Both readers now pass over that. The case is in `tests/browser/test_one_reading.py`.

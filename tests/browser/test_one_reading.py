@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 
-from support import comove
+from support import LocalCluster, comove
+from support.small_market import start_feed
 
 SAVED = Path(__file__).parents[2] / "web/test/books"
 SECTIONS = "Ticker,Market Value\nLong positions,\nXOM,1250\n{}Short positions,\n{}"
@@ -51,11 +52,6 @@ def by_command(folder, text):
     return None if done.returncode else sum(json.loads(done.stdout)["positions"].values())
 
 
-@pytest.mark.parametrize("short, net", [("RDSa.L", 4), ("BRKb", 4), ("CFDs", None)])
-def test_a_short_in_a_class_of_shares_shows_that_values_have_signs(tmp_path, short, net):
-    assert by_command(tmp_path, f"Symbol,Value,Sector\nXOM,12,Oil\n{short},-8,Gas\n") == net
-
-
 def asked(page):
     return page.texts("#columns [data-asked=true] .name")
 
@@ -99,6 +95,22 @@ def test_units_and_multipliers_are_read_alike_or_asked_about(page, market, tmp_p
         else:
             # The screen shows the unit that it proposes, and the user confirms that.
             assert asked(page) or page.element("#choose-scale").get_attribute("value") != "1", text
+
+
+def test_a_short_in_a_class_of_shares_shows_that_values_have_signs(page, tmp_path):
+    """The screen asks once about a new layout's spare column, and again only if in doubt."""
+    nets = {"RDSa.L": 4, "BRKb": 4, "CFDs": None}
+    with LocalCluster(tmp_path / "cluster", "--searchers", 1) as cluster:
+        start_feed(cluster, loners=list(nets))  # The totals are of what the market has.
+        page.open(cluster)
+        for short, net in nets.items():
+            text = f"Symbol,Value,Sector\nXOM,12,Oil\n{short},-8,Gas\n"
+            assert by_command(tmp_path, text) == net
+            offer_signed(page, text)
+            assert page.texts("#columns .totals tr:nth-child(2) > *")[4:5] == ["+4"], text
+            page.use_positions()
+            page.offer_positions(text)
+            assert asked(page) == (["Long or short"] if net is None else []), text
 
 
 def test_a_long_ticker_shows_signs_and_short_interest_marks_no_short(tmp_path):
