@@ -267,6 +267,16 @@ options that lost.
 | [the-catalogs-door](the-catalogs-door.md) | The catalog's door |
 | [two-readers-of-positions](two-readers-of-positions.md) | Two readers of positions, and one set of cases |
 | [bug-round-1](bug-round-1.md) | What the first bugs of 0.9.0 taught, and what is left |
+| [after-an-outage](after-an-outage.md) | Where the seconds go after all gateways return |
+| [fewer-turns](fewer-turns.md) | Fewer turns on the leader's loop |
+| [one-verdict](one-verdict.md) | One verdict for a change of the catalog |
+| [quotes-off-the-loop](quotes-off-the-loop.md) | Taking the quotes off a gateway's loop |
+| [readers-and-followers](readers-and-followers.md) | Nodes that catch up read from followers |
+| [screens-first](screens-first.md) | Screens first |
+| [the-leaders-thread](the-leaders-thread.md) | Taking the load off the leader's thread |
+| [time-to-commit](time-to-commit.md) | The time to commit, at the broker's load |
+| [what-a-crash-leaves](what-a-crash-leaves.md) | What a crash leaves, and the judges' slowest versions |
+| [who-leads](who-leads.md) | Who leads: one measure, and work is not silence |
 
 ## Not in the product
 
@@ -1038,3 +1048,21 @@ Those that are still open are in the README's known issues.
 | [lost-versions-had-no-quotes](bugs/lost-versions-had-no-quotes.md) | Versions that a restore has lost "had no quotes" (open) |
 | [conflated-prices-pass-for-a-close](bugs/conflated-prices-pass-for-a-close.md) | Prices that come every ten seconds pass for a closed market |
 | [newest-result-lacks-usual-days](bugs/newest-result-lacks-usual-days.md) | After a restart, a later result can lack `usual_days` that an earlier one had |
+| [busy-loop-brings-elections](bugs/busy-loop-brings-elections.md) | A busy loop brought elections |
+| [contested-trades-were-slow](bugs/contested-trades-were-slow.md) | Streams that set the same positions were slow |
+| [copies-in-a-calm](bugs/copies-in-a-calm.md) | A producer sends 30% of its quotes twice, in a calm |
+| [election-at-a-close-costs-two-seconds](bugs/election-at-a-close-costs-two-seconds.md) | An election just after a close costs the broker two seconds |
+| [full-links-send-the-lead-round](bugs/full-links-send-the-lead-round.md) | Full links sent the lead round |
+| [gone-but-only-cut-off](bugs/gone-but-only-cut-off.md) | What was called gone, or was unknown, was only cut off |
+| [held-stream-stays-stale](bugs/held-stream-stays-stale.md) | A held stream says `no quorum` until its next result |
+| [judges-stand-still-after-a-late-feed](bugs/judges-stand-still-after-a-late-feed.md) | Judges stood still for 15 s after a late feed |
+| [longest-log-on-a-failing-disk](bugs/longest-log-on-a-failing-disk.md) | The longest log was on a disk that could not write |
+| [moves-hide-late-lists](bugs/moves-hide-late-lists.md) | Moves hide late list results |
+| [old-copy-ran-without-a-restore](bugs/old-copy-ran-without-a-restore.md) | An old copy of the log ran without a restore |
+| [one-early-result-made-whole-twice](bugs/one-early-result-made-whole-twice.md) | The checker took two logs' results for one |
+| [outage-of-many-owners-was-told-slowly](bugs/outage-of-many-owners-was-told-slowly.md) | An outage of many owners was told slowly |
+| [rules-that-were-behind-stayed-behind](bugs/rules-that-were-behind-stayed-behind.md) | Rules that were behind stayed behind |
+| [screens-redial-all-night](bugs/screens-redial-all-night.md) | Screens dial again every 5 s, all night |
+| [starved-leader-keeps-the-lead](bugs/starved-leader-keeps-the-lead.md) | A leader that had lost much of its core kept the lead |
+| [tests-of-a-close-depended-on-the-weekday](bugs/tests-of-a-close-depended-on-the-weekday.md) | Two tests of a closed market failed from Sunday night to Tuesday night |
+| [tiny-line-shuts-the-market-out](bugs/tiny-line-shuts-the-market-out.md) | After a long outage, a tiny line shuts the market out |
