@@ -17,7 +17,7 @@ A second borrowing, after the last changes, asks the same of the final code over
 
 ## The answers
 
-1. **It stays timely through a slow leader and a zone's loss and return:** no screen waited over 400 ms. After an outage it recovers by itself, but takes 19 s where the goal is 10. After 110 s without gateways it took 47 s, and no line was left out of any window.
+1. **It stays timely through a slow leader and a zone's loss and return:** no screen waited over 400 ms. After an outage it recovers by itself, but takes 19 s where the goal is 10. After 110 s without gateways it took 49 s, and no line was left out of any window.
 2. **The broker's p99 is 159 ms, and its floor about 90.** The leader's thread no longer bounds a calm result. The machines of the lists' judges and publishers do.
 3. **The firm's p99 is 78 ms,** and its worst in a crash 241. The broker's worst in a crash is 1,693, where 0.8.0 had 1,984 and the goal is 750.
 
