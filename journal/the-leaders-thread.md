@@ -23,9 +23,9 @@ A second borrowing, after the last changes, asks the same of the final code over
 
 | Goal | 0.8.0 | Now | Goal | |
 |---|--:|--:|--:|---|
-| The leader's busiest thread on one machine, cores | 0.72 | 0.21 | 0.25 | Met, in a short run on 12 cores |
+| The leader's busiest thread on one machine, cores | 0.776 | 0.246 | 0.25 | Met, as a median of three |
 | The same on the 15 machines | 0.73 | 0.30 | | |
-| Seconds of backlog made up in a second, on one machine | 4.8, on 32 cores | 4.8 to 5.4, on 12 | 10 | Not shown: those 12 were full |
+| Seconds of backlog made up in a second, on one machine | 4.3 | 9.5 | 10 | Just missed. The generators were nearly full. |
 | Broker: p99 over 600 windows, ms | 202, over 91 | 159 | 150 | Missed |
 | The worst as a zone is lost or returns | 1,187 | 398 | 1,000 | Met |
 | Screens are timely after all gateways return, s | 41 | 19 | 10 | Missed |
@@ -120,11 +120,47 @@ Each entry has its options and failures. Most figures are single runs on 12 shar
 | Sweeps along sectors; weak pairs later | 96.2 to 99.8% of the best size; 468 to 401 ms | [what-a-crash-leaves](what-a-crash-leaves.md) |
 | One measure of slowness, and signs of life | 5 to 1 moves of the lead on full links. The code is no smaller. | [who-leads](who-leads.md) |
 
+## On one idle machine, in turn with 0.8.0
+
+The leader's calm share fell from 0.776 to 0.246, and its catch-up gain rose from 4.30 to 9.47 (medians). **Trades' p50 got worse, from 2.4 to 8.9 ms**, while their p99 fell. The commits ran alternately, three times each, on an idle virtual machine with 32 AMD EPYC cores. Both used 0.8.0's load. Times are in ms.
+
+| Run | Commit | Calm share | Gain (each pause) | Results, p50 / p99 / worst | Trades, p50 / p99 / worst |
+|---|---|--:|--:|--:|--:|
+| 1 | 0.8.0 | 0.803 | 4.30 (4.10, 4.50) | 25.4 / 54.2 / 72.4 | 2.4 / 25.1 / 38.3 |
+| 2 | 0.8.0 | 0.737 | 4.01 (4.27, 3.75) | 26.7 / 61.1 / 75.3 | 2.6 / 28.7 / 49.8 |
+| 3 | 0.8.0 | 0.776 | 4.85 (5.08, 4.62) | 20.2 / 47.5 / 128.5 | 2.3 / 19.7 / 41.0 |
+| 1 | 8780e687 | 0.229 | 9.47 (8.49, 10.45) | 12.8 / 25.4 / 35.5 | 8.6 / 13.0 / 18.2 |
+| 2 | 8780e687 | 0.246 | 9.73 (9.34, 10.12) | 14.3 / 27.2 / 44.5 | 8.9 / 14.4 / 21.4 |
+| 3 | 8780e687 | 0.251 | 8.86 (8.96, 8.76) | 13.9 / 26.3 / 52.7 | 8.9 / 14.7 / 20.3 |
+
+No leader changed. In 8780e687's catch-ups the generators' busiest thread took 0.73 to 0.91 of a core, so it may have set the pace.
+
+| `desk`, seed | Commit | Groups, p50 / p99 / worst | Acknowledgements, p50 / p99 / worst | Cores, all / gateways |
+|---|---|--:|--:|--:|
+| 84621 | 0.8.0 | 7.7 / 9.6 / 10.0 | 3.0 / 7.4 / 24.7 | 1.99 / 0.75 |
+| 84622 | 0.8.0 | 8.5 / 9.9 / 10.6 | 3.3 / 7.2 / 14.5 | 2.44 / 1.00 |
+| 84623 | 0.8.0 | 7.7 / 10.0 / 10.6 | 3.1 / 7.5 / 18.8 | 2.24 / 0.89 |
+| 84621 | 8780e687 | 8.7 / 11.6 / 14.7 | 3.3 / 8.5 / 15.1 | 2.31 / 1.00 |
+| 84622 | 8780e687 | 8.1 / 10.4 / 10.9 | 3.2 / 6.9 / 13.4 | 2.36 / 0.95 |
+| 84623 | 8780e687 | 7.6 / 9.5 / 10.1 | 3.1 / 8.4 / 17.0 | 2.26 / 0.90 |
+
+On `desk`, 8780e687's median p99 lies above 0.8.0's range for groups (10.4 against 9.9) and acknowledgements (8.4 against 7.4). Its p50s and cores lie within it. In every run, no result was late, skipped or missing, all 30 digests matched a replay, and the one result recomputed by the reference agreed.
+
+```sh
+scripts/install-packages test
+git show a0b2aeba:bench/lists/gateways.cpp > bench/lists/gateways.cpp   # a62e8ae8 already has the newer load
+sed -i 's/-O2 -g1/-O2 -g0/' cmake/Compiler.cmake
+cmake --preset release -D BUILD_TESTING=ON
+cmake --build build --target comove bench_gateways
+python3 leader_loop.py build/comove --lines 3 --pauses 2
+python3 bench/end_to_end --binary build/comove --profile desk --gen='--tails 4' --seed $SEED --seconds 30 --warm-up 5 --reference 1 --quality 0   # needs NumPy and pandas
+```
+
 ## What it cost
 
 - **A small cluster with many lists is a little slower.** Three alternated pairs on an idle machine, with 1,000 lists and 2,000 screens, gave 29.2 / 52.3, 26.5 / 46.8 and 26.5 / 46.0 for 0.8.0, and 30.5 / 58.3, 32.3 / 81.5 and 27.6 / 48.6 for `4e4ab63e`.
   The host held the machine up for 12 s in the second. The gateways took 8% more processor time. The cause was not looked for, and those runs' answers were not checked.
-- A busy leader's receipts and trades take 3 to 4 ms longer. An alert on a list view waits for its close's last result.
+- A busy leader's receipts take 3 ms longer, and its trades 4 to 7. `desk`'s p99 may have risen by half a millisecond. An alert on a list view waits for its close's last result.
 - **Lists skip most versions of an outage,** twelve times as many as before, so that they are current sooner. Rules on them are told.
 - A leader whose loop alone hangs is replaced after 0.9 s.
 
